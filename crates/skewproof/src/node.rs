@@ -377,7 +377,8 @@ async fn play(args: &Args) -> Result<()> {
             let address = args.http_listen;
             let http = http_pool.spawn(async move { bind(address) }).await??;
             let sql = bind(args.sql_listen)?;
-            let client = run_client(args.config()?, args.open_log(false).await?).await?;
+            let client =
+                run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
             let topics = args.source_topics()?;
             skewproof_connectors::check_new_topics(&client, topics.clone());
             let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);

@@ -1,13 +1,14 @@
 //! Saving records, refusing them when the cluster cannot keep up, and waiting until reads see them.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use arrow::array::{AsArray, RecordBatch};
-use futures::future::{try_join, try_join_all};
+use futures::future::{maybe_done, try_join, try_join_all};
 use skewproof_control::{ControlState, timing};
 use skewproof_follower::{home_of, placed_as};
-use skewproof_input::{Producer, Receipt, Records, Refusal, affinity_of, pack};
+use skewproof_input::{Producer, Receipt, Records, Refusal, Saving, affinity_of, pack};
 use skewproof_log::{Log, Partition};
 use skewproof_query::{DELETED, SqlError, Stream};
 use tokio::time::{sleep, timeout};
@@ -16,6 +17,13 @@ use crate::{Client, halted};
 
 fn dropped() -> Refusal {
     Refusal::Unknown("the stream was dropped meanwhile".into())
+}
+
+/// Records that have been handed to the log, and must not be acknowledged before [`Client::settle`].
+pub struct Submitted {
+    stream: u64,
+    count: u64,
+    saving: Saving,
 }
 
 /// What is known of the deletions among some records.
@@ -72,6 +80,21 @@ impl Client {
         requests: Vec<Records>,
         deletions: Deletions,
     ) -> Result<Receipt, Refusal> {
+        let submitted = self.submit_together(requests, deletions).await?;
+        self.settle(vec![submitted]).await.swap_remove(0)
+    }
+
+    /// The first half of [`Self::save`], which does not wait for the log.
+    pub async fn submit(&self, records: Records) -> Result<Submitted, Refusal> {
+        self.submit_together(vec![records], Deletions::OfAnyKeys)
+            .await
+    }
+
+    async fn submit_together(
+        &self,
+        requests: Vec<Records>,
+        deletions: Deletions,
+    ) -> Result<Submitted, Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
         let first = requests.first().expect("there is a request");
@@ -93,21 +116,54 @@ impl Client {
             requests.iter().map(|it| &it.batch),
             deletions,
         );
-        let saving = self.0.appender.save_in(partition, requests);
-        let outcome = match refusal {
+        let saving = match refusal {
             Some(why) => Err(Refusal::Overloaded(why)),
-            None => try_join(saving, self.confirm(stream))
-                .await
-                .map(|(receipt, ())| receipt),
+            None => self.0.appender.submit(partition, requests),
         };
+        Ok(Submitted {
+            stream,
+            count,
+            saving: saving.inspect_err(|refusal| self.count_records(count, Some(refusal)))?,
+        })
+    }
+
+    /// The second half of [`Self::save`]: waits until each is durable, or has failed.
+    ///
+    /// It also checks that their streams had not been dropped when they came. Otherwise they might have
+    /// been meant for a new stream with the same name. Only a marker that is appended afterwards can
+    /// show that: this gateway's clock would not notice if its machine had been suspended.
+    pub async fn settle(&self, submitted: Vec<Submitted>) -> Vec<Result<Receipt, Refusal>> {
+        let mut marker = pin!(maybe_done(self.state_after_marker(&self.0.confirmations)));
+        let mut outcomes = Vec::with_capacity(submitted.len());
+        for Submitted {
+            stream,
+            count,
+            saving,
+        } in submitted
+        {
+            let confirm = async {
+                marker.as_mut().await;
+                match marker.as_mut().output_mut().expect("it has been awaited") {
+                    Ok(state) if state.catalog.streams().any(|it| it.id == stream) => Ok(()),
+                    Ok(_) => Err(dropped()),
+                    Err(error) => Err(Refusal::Unknown(error.message.clone())),
+                }
+            };
+            let outcome = try_join(saving.outcome(), confirm).await;
+            self.count_records(count, outcome.as_ref().err());
+            outcomes.push(outcome.map(|(receipt, ())| receipt));
+        }
+        outcomes
+    }
+
+    fn count_records(&self, count: u64, refusal: Option<&Refusal>) {
         let mut report = self.0.endpoint.report();
         let admission = report.admission.get_or_insert_default();
-        match outcome {
-            Ok(_) => admission.saved += count,
-            Err(Refusal::Overloaded(_)) => admission.refused += count,
-            Err(Refusal::Unknown(_)) => admission.unconfirmed += count,
+        match refusal {
+            None => admission.saved += count,
+            Some(Refusal::Overloaded(_)) => admission.refused += count,
+            Some(Refusal::Unknown(_)) => admission.unconfirmed += count,
         }
-        outcome
     }
 
     /// Why these records must be refused, if they must. Lack of memory is no reason to refuse those
@@ -126,18 +182,6 @@ impl Client {
             why = with_room.refusal(stream.id);
         }
         why.or_else(|| self.overload(state))
-    }
-
-    /// Checks that `stream` had not been dropped when the records came. Otherwise they might have
-    /// been meant for a new stream with the same name. Only a marker that is appended afterwards can
-    /// show that: this gateway's clock would not notice if its machine had been suspended.
-    async fn confirm(&self, stream: u64) -> Result<(), Refusal> {
-        let state = self.state_after_marker(&self.0.confirmations).await;
-        let state = state.map_err(|error| Refusal::Unknown(error.message))?;
-        match state.catalog.streams().any(|known| known.id == stream) {
-            true => Ok(()),
-            false => Err(dropped()),
-        }
     }
 
     /// Checks, after records have been saved under `known`, that its name and its columns' names have not

@@ -50,6 +50,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
+pub use ingest::Submitted;
 pub use skewproof_control::Owner;
 use skewproof_control::{Command, ControlState, Version, timing};
 use skewproof_follower::{Control, Follower};
@@ -126,6 +127,8 @@ pub type Task = BoxFuture<'static, anyhow::Result<()>>;
 pub enum Thread {
     /// Beside other tasks.
     Shared,
+    /// Beside those that receive records.
+    Ingest,
     /// By itself, because one poll can take many seconds.
     Own,
 }
@@ -210,13 +213,13 @@ impl Client {
             client.clone().listen(follower, inbox).boxed(),
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
-            appending.map(Ok).boxed(),
             client.clone().log_batches().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];
         let advance = |requests| subscriptions::run(client.clone(), requests).map(Ok).boxed();
         let mut tasks = Vec::from(tasks.map(|task| (Thread::Shared, task)));
+        tasks.push((Thread::Ingest, appending.map(Ok).boxed()));
         tasks.extend(
             (0..)
                 .map(lanes::thread)

@@ -88,8 +88,12 @@ pub async fn run_coordinator(
 }
 
 /// Starts a gateway's client on the current runtime. If the client breaks, the process exits, as a
-/// gateway can do nothing without it.
-pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result<Client> {
+/// gateway can do nothing without it. `ingest` is the runtime on which most records arrive.
+pub async fn run_client(
+    config: NodeConfig,
+    log: Arc<dyn Log>,
+    ingest: &Handle,
+) -> anyhow::Result<Client> {
     let memory_limit = config.memory_limit;
     let (setup, inbox) = NodeSetup::new(config, Role::Gateway)?;
     let endpoint = setup.open()?;
@@ -99,7 +103,7 @@ pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result
         client.limit_read_memory(bytes as usize);
     }
     for (thread, task) in tasks {
-        let ended = start(thread, task)?;
+        let ended = start(thread, task, ingest)?;
         tokio::spawn(async move {
             if let Err(error) = ended.await.context("a task panicked").flatten() {
                 tracing::error!("the gateway cannot go on: {error:#}");
@@ -112,11 +116,16 @@ pub async fn run_client(config: NodeConfig, log: Arc<dyn Log>) -> anyhow::Result
 
 /// Starts a gateway's task, and returns its outcome. Spare threads in the runtime would not make a long
 /// poll harmless: if the thread that was watching the sockets and timers takes it, no other takes over.
-fn start(thread: Thread, task: Task) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
+fn start(
+    thread: Thread,
+    task: Task,
+    ingest: &Handle,
+) -> anyhow::Result<oneshot::Receiver<anyhow::Result<()>>> {
     let (runtime, (finished, outcome)) = (Handle::current(), oneshot::channel());
     let task = async move { drop(finished.send(task.await)) };
     match thread {
         Thread::Shared => drop(runtime.spawn(task)),
+        Thread::Ingest => drop(ingest.spawn(task)),
         Thread::Own => spawn_thread("lane-apart", move || runtime.block_on(task))?,
     }
     Ok(outcome)
@@ -263,7 +272,12 @@ mod tests {
             let several_heartbeats = &mut [0; 1000];
             hear.send((coordinator.accept()).and_then(|mut it| it.0.read_exact(several_heartbeats)))
         });
-        let _client = run_client(config, Arc::new(MemoryLog::new(Partitions { input: 1 }))).await?;
+        let _client = run_client(
+            config,
+            Arc::new(MemoryLog::new(Partitions { input: 1 })),
+            &Handle::current(),
+        )
+        .await?;
         // This blocks the runtime's only thread.
         Ok(heard.recv_timeout(PATIENCE)??)
     }
@@ -272,7 +286,7 @@ mod tests {
     async fn timers_go_on_during_a_long_poll_of_a_lane_apart() -> anyhow::Result<()> {
         let (release, released) = channel();
         let long_poll = async move { Ok(released.recv_timeout(PATIENCE)?) };
-        let outcome = start(Thread::Own, Box::pin(long_poll))?;
+        let outcome = start(Thread::Own, Box::pin(long_poll), &Handle::current())?;
         tokio::time::sleep(Duration::from_millis(10)).await;
         release.send(())?;
         outcome.await?

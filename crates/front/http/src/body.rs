@@ -1,5 +1,7 @@
 //! Reads request bodies within a budget of memory that they share, and that no user can keep from others.
 
+mod portions;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +12,7 @@ use futures::StreamExt;
 use skewproof_query::SqlError;
 use skewproof_serve::{Claim, FairPool};
 
+pub use self::portions::Portions;
 use crate::Rejection;
 
 /// The largest body of one request.
@@ -32,7 +35,7 @@ pub struct Bodies {
 /// A body, which counts against the budget until it is dropped.
 pub struct Held {
     pub bytes: Bytes,
-    _room: Claim,
+    pub room: Claim,
 }
 
 impl Bodies {
@@ -67,12 +70,54 @@ impl Bodies {
         };
         tokio::time::timeout(BODY_TIMEOUT, read)
             .await
-            .unwrap_or_else(|_| {
-                Err(Rejection::new(
-                    StatusCode::SERVICE_UNAVAILABLE,
-                    "the body took too long to arrive",
-                ))
-            })
+            .unwrap_or_else(|_| Err(too_slow()))
+    }
+
+    /// The next `length` bytes of a body that goes on. If they are refused, they are passed over.
+    pub async fn read_portion(
+        &self,
+        user: &str,
+        portions: &mut Portions,
+        length: usize,
+    ) -> Result<Held, Rejection> {
+        if length > MAX_BODY_BYTES {
+            return Err(portions.abandon(too_large()));
+        }
+        let mut left = length;
+        if portions.arrived() >= length {
+            let shared = (portions.account).get_or_insert_with(|| self.room.account(user));
+            let held = Self::collect_portion(shared.claim(), portions, &mut left).await;
+            return held.inspect_err(|_| portions.account = None);
+        }
+        let account = self.room.account(user);
+        let read = async {
+            let held = tokio::select! {
+                biased;
+                held = Self::collect_portion(account.claim(), portions, &mut left) => held,
+                error = account.evicted() => Err(no_room(error)),
+            };
+            while left > 0 {
+                left -= portions.some(left).await?.len();
+            }
+            held
+        };
+        let held = Box::pin(tokio::time::timeout(BODY_TIMEOUT, read)).await;
+        held.unwrap_or_else(|_| Err(portions.abandon(too_slow())))
+    }
+
+    async fn collect_portion(
+        mut room: Claim,
+        portions: &mut Portions,
+        left: &mut usize,
+    ) -> Result<Held, Rejection> {
+        let mut bytes = Vec::with_capacity(MAX_RESERVED_BYTES.min(*left));
+        while *left > 0 {
+            let chunk = portions.some(*left).await?;
+            *left -= chunk.len();
+            room.set(bytes.len() + chunk.len()).map_err(no_room)?;
+            bytes.extend_from_slice(&chunk);
+        }
+        Held::new(bytes, room)
     }
 
     async fn collect(
@@ -85,18 +130,23 @@ impl Bodies {
         }
         let mut bytes = Vec::with_capacity(declared.min(MAX_RESERVED_BYTES));
         while let Some(chunk) = chunks.next().await {
-            let chunk = chunk
-                .map_err(|_| Rejection::invalid("expected a whole body, but it was cut short"))?;
+            let chunk = chunk.map_err(|_| cut_short())?;
             if bytes.len() + chunk.len() > MAX_BODY_BYTES {
                 return Err(too_large());
             }
             room.set(bytes.len() + chunk.len()).map_err(no_room)?;
             bytes.extend_from_slice(&chunk);
         }
+        Held::new(bytes, room)
+    }
+}
+
+impl Held {
+    fn new(bytes: Vec<u8>, room: Claim) -> Result<Self, Rejection> {
         room.account().protect().map_err(no_room)?;
-        Ok(Held {
+        Ok(Self {
             bytes: bytes.into(),
-            _room: room,
+            room,
         })
     }
 }
@@ -104,6 +154,17 @@ impl Bodies {
 fn no_room(error: SqlError) -> Rejection {
     let error = format!("the gateway holds too many requests: {}", error.message);
     Rejection::new(StatusCode::TOO_MANY_REQUESTS, error)
+}
+
+fn cut_short() -> Rejection {
+    Rejection::invalid("expected a whole body, but it was cut short")
+}
+
+fn too_slow() -> Rejection {
+    Rejection::new(
+        StatusCode::SERVICE_UNAVAILABLE,
+        "the body took too long to arrive",
+    )
 }
 
 fn too_large() -> Rejection {

@@ -3,6 +3,8 @@
 //! Every answer from 400 to 499 is given before anything is handed to the log. The decoded records
 //! go to [`Client::save`], in the `client` crate's `ingest.rs`.
 
+pub mod channel;
+
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -26,6 +28,7 @@ use skewproof_net::lock;
 use skewproof_query::{Catalog, SqlError, Stream, Type};
 use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
+use tokio::time::Instant;
 
 use crate::body::Bodies;
 use crate::decode::too_many_records;
@@ -46,6 +49,7 @@ pub struct Ingest {
     users: Option<Users>,
     default_user: Arc<str>,
     bodies: Bodies,
+    started: Instant,
     /// By the id of their stream.
     decoders: Mutex<BTreeMap<u64, Arc<StreamDecoder>>>,
     /// Limits the bodies that are being decoded on other threads to [`MAX_DECODERS`] small ones, and
@@ -87,6 +91,8 @@ struct Parameters {
     #[serde(default)]
     dry_run: bool,
     wait: Option<Wait>,
+    /// Only for a channel.
+    answer_every_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -131,6 +137,7 @@ impl Ingest {
             users,
             default_user: DEFAULT_USER.into(),
             bodies: Bodies::new(),
+            started: Instant::now(),
             decoders: Mutex::default(),
             decoding_slots: [MAX_DECODERS; 2].map(Semaphore::new).map(Arc::new),
         }
@@ -151,12 +158,7 @@ impl Ingest {
         let user = self.users.as_ref().map(identify).transpose()?;
         let stream = percent_decode_str(encoded_stream(uri).unwrap_or_default()).decode_utf8();
         let stream = stream.map_err(|_| Rejection::invalid("expected a stream's name in UTF-8"))?;
-        if let Some(user) = &user {
-            // The name may refer to the stream as written or in lower case, so the right is checked
-            // again once the stream is known.
-            let may_produce = |name: &str| user.rights.check(Action::Produce(name));
-            may_produce(&stream).or_else(|_| may_produce(&stream.to_lowercase()))?;
-        }
+        check_right(user.as_deref(), &stream)?;
         Ok(Head {
             stream: stream.into_owned(),
             user,
@@ -167,21 +169,14 @@ impl Ingest {
     }
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
-        let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
-        let body = self.bodies.read(user, head.expects_continue, body).await;
-        if let (Some(users), Some(user)) = (&self.users, &head.user)
-            && !users.include(user)
-        {
-            return Err(guard::stranger());
-        }
+        let body = self
+            .bodies
+            .read(self.user_name(&head), head.expects_continue, body)
+            .await;
+        self.check_token(&head)?;
         let bytes = body.as_ref().map(|body| &body.bytes);
         let (stream, records) = self.resolve(&head, bytes).await?;
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
-        let records = records.inspect_err(|rejection| {
-            if rejection.is_malformed() {
-                self.client.report_rejected_request(stream.id);
-            }
-        })?;
 
         let count = records.batch.num_rows() as u64;
         let is_numbered = !records.producer.is_unnumbered();
@@ -203,6 +198,18 @@ impl Ingest {
         Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
     }
 
+    fn user_name<'a>(&'a self, head: &'a Head) -> &'a Arc<str> {
+        (head.user.as_ref()).map_or(&self.default_user, |user| &user.name)
+    }
+
+    /// Fails if the request's token has been revoked since it began.
+    fn check_token(&self, head: &Head) -> Result<(), Rejection> {
+        match (&self.users, &head.user) {
+            (Some(users), Some(user)) if !users.include(user) => Err(guard::stranger()),
+            _ => Ok(()),
+        }
+    }
+
     /// Finds a request's stream, and what the request amounts to for that stream.
     ///
     /// This gateway's catalog may be old. It is relied on only for records that fit a stream of
@@ -212,12 +219,12 @@ impl Ingest {
         &self,
         head: &Head,
         body: Result<&Bytes, &Rejection>,
-    ) -> Result<(Arc<Stream>, Result<Records, Rejection>), Rejection> {
+    ) -> Result<(Arc<Stream>, Records), Rejection> {
         let mut tried = None;
         if let Some(stream) = self.client.catalog().stream(&head.stream) {
             let records = self.records(head, stream, body).await;
             if records.as_ref().is_ok_and(|it| it.batch.num_rows() > 0) {
-                return Ok((stream.clone(), records));
+                return Ok((stream.clone(), records?));
             }
             tried = Some((stream.clone(), records));
         }
@@ -226,7 +233,10 @@ impl Ingest {
             Some((tried, records)) if tried == stream => records,
             _ => Box::pin(self.records(head, &stream, body)).await,
         };
-        Ok((stream, records))
+        if records.as_ref().is_err_and(Rejection::is_malformed) {
+            self.client.report_rejected_request(stream.id);
+        }
+        Ok((stream, records?))
     }
 
     /// A request's records, checked and numbered.
@@ -247,7 +257,7 @@ impl Ingest {
             parameters.empty_rows,
         )?;
         let batch = self.decode(reading, stream, body).await?;
-        let user = (head.user.as_ref()).map_or(&self.default_user, |user| &user.name);
+        let user = self.user_name(head);
         let records = Records {
             stream: stream.id,
             producer: match parameters.producer {
@@ -352,6 +362,16 @@ impl Ingest {
     }
 }
 
+/// The name may refer to the stream as written or in lower case, so the right is checked again once
+/// the stream is known.
+fn check_right(user: Option<&User>, stream: &str) -> Result<(), Rejection> {
+    if let Some(user) = user {
+        let may_produce = |name: &str| user.rights.check(Action::Produce(name));
+        may_produce(stream).or_else(|_| may_produce(&stream.to_lowercase()))?;
+    }
+    Ok(())
+}
+
 /// Waits for something that follows the saving of records, if it is `wanted`.
 async fn in_time<T: Default>(
     wanted: Option<impl Future<Output = Result<T, SqlError>>>,
@@ -381,11 +401,19 @@ fn parameters(uri: &Uri) -> Result<Parameters, Rejection> {
     let expected = "expected ?producer=NAME&sequence=N, with N from 0, or neither of them";
     let Query(parameters) = Query::<Parameters>::try_from_uri(uri)
         .map_err(|error| Rejection::invalid(format!("{expected} ({error})")))?;
-    let name = match (&parameters.producer, parameters.sequence) {
-        (Some(name), Some(_)) => name,
-        (None, None) => return Ok(parameters),
-        _ => return Err(Rejection::invalid(expected)),
-    };
+    if parameters.answer_every_ms.is_some() {
+        return Err(Rejection::invalid(
+            "expected answer_every_ms only for a channel",
+        ));
+    }
+    match (&parameters.producer, parameters.sequence) {
+        (Some(name), Some(_)) => check_producer(name).map(|()| parameters),
+        (None, None) => Ok(parameters),
+        _ => Err(Rejection::invalid(expected)),
+    }
+}
+
+fn check_producer(name: &str) -> Result<(), Rejection> {
     // Bytes that are not UTF-8 all arrive as the replacement character, so two names could merge.
     let odd = |c: char| c.is_control() || c == char::REPLACEMENT_CHARACTER;
     if name.is_empty() || name.len() > MAX_PRODUCER_BYTES || name.contains(odd) {
@@ -394,5 +422,5 @@ fn parameters(uri: &Uri) -> Result<Parameters, Rejection> {
         );
         return Err(Rejection::invalid(error));
     }
-    Ok(parameters)
+    Ok(())
 }

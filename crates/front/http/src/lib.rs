@@ -20,7 +20,7 @@ use std::future;
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
-use axum::http::StatusCode;
+use axum::http::{Method, StatusCode};
 use axum::routing::{MethodRouter, get};
 use axum::serve::IncomingStream;
 use axum::{Router, middleware};
@@ -49,8 +49,9 @@ pub async fn serve(
     let users = gate.as_ref().map(|gate| gate.users.clone());
     let ingest = Arc::new(Ingest::new(client.clone(), users.clone()));
     let mut guarded = Router::new()
-        // A POST is handled by `answer` below. This route only gives other methods their 405.
+        // A POST is handled by `answer` below. These routes only give other methods their 405.
         .route("/v1/streams/{stream}/records", MethodRouter::new())
+        .route(ingest::channel::PATH, MethodRouter::new())
         .route("/v1/subscribe", get(events::subscribe))
         .merge(console::api(client.clone()))
         .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
@@ -72,6 +73,9 @@ pub async fn serve(
             refusal.boxed().right_future()
         } else if ingest::is_wanted_by(&request) {
             ingest.clone().post(request).map(Ok).left_future()
+        } else if request.method() == Method::POST && request.uri().path() == ingest::channel::PATH
+        {
+            ingest.clone().open_channel(request).map(Ok).left_future()
         } else {
             router.clone().oneshot(request).boxed().right_future()
         }

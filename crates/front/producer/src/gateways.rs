@@ -113,71 +113,94 @@ impl Gateways {
         batch: &Batch<'_>,
         options: &str,
     ) -> Result<(Answer, Bytes), Error> {
-        let (key, affinity) = {
-            let affinities = lock(&self.affinities);
-            let key = affinities.hasher().hash_one((batch.stream, batch.producer));
-            (key, affinities.get(&key).copied())
-        };
-        let link = self.choose(affinity);
-        let response = link.exchange(self.request(link, batch, options)?).await;
+        let route = self.route(batch.stream, batch.producer);
+        let path = format!(
+            "/v1/streams/{}/records?producer={}&sequence={}{options}",
+            utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
+            utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),
+            batch.sequence
+        );
+        let (link, body) = (self.link(route.link), Full::new(batch.body.clone()));
+        let request = self.request(link, &path, batch.media_type, body)?;
+        let response = link.exchange(request).await;
         let told = (response.as_ref().ok()).and_then(|response| number(response, AFFINITY));
-        if told != affinity {
+        self.learn(route, told);
+        match response {
+            Ok(it) => Ok((answer(batch.stream, batch.sequence, &it)?, it.into_body())),
+            Err(why) => Ok((link.unanswered(why), Bytes::new())),
+        }
+    }
+
+    /// Chooses the gateway for a batch.
+    pub(crate) fn route(&self, stream: &str, producer: &str) -> Route {
+        let affinities = lock(&self.affinities);
+        let key = affinities.hasher().hash_one((stream, producer));
+        let affinity = affinities.get(&key).copied();
+        drop(affinities);
+        Route {
+            link: self.choose(affinity),
+            key,
+            affinity,
+        }
+    }
+
+    /// Remembers the affinity that a batch's answer gave, or that it gave none.
+    pub(crate) fn learn(&self, route: Route, told: Option<u16>) {
+        if told != route.affinity {
             let mut affinities = lock(&self.affinities);
             if affinities.len() >= MAX_AFFINITIES {
                 affinities.clear();
             }
             match told {
-                Some(told) => affinities.insert(key, told),
-                None => affinities.remove(&key),
+                Some(told) => affinities.insert(route.key, told),
+                None => affinities.remove(&route.key),
             };
-        }
-        match response {
-            Ok(response) => Ok((answer(batch, &response)?, response.into_body())),
-            Err(why) => {
-                let why = format!("{} did not answer: {why}", link.url);
-                Ok((Answer::Unknown(why), Bytes::new()))
-            }
         }
     }
 
-    fn choose(&self, affinity: Option<u16>) -> &Link {
-        let usual =
-            affinity.map(|place| &self.links[(usize::from(place) * self.links.len()) >> 16]);
-        if let Some(link) = usual.filter(|link| !link.is_in_doubt()) {
-            return link;
+    pub(crate) fn link(&self, index: usize) -> &Arc<Link> {
+        &self.links[index]
+    }
+
+    fn choose(&self, affinity: Option<u16>) -> usize {
+        let is_in_doubt = |index: &usize| self.links[*index].is_in_doubt();
+        let usual = affinity.map(|place| (usize::from(place) * self.links.len()) >> 16);
+        if let Some(index) = usual.filter(|index| !is_in_doubt(index)) {
+            return index;
         }
         let turn = self.turn.fetch_add(1, Ordering::Relaxed);
-        let (doubted, trusted): (Vec<_>, Vec<_>) =
-            self.links.iter().partition(|link| link.is_in_doubt());
+        let (doubted, trusted): (Vec<_>, Vec<_>) = (0..self.links.len()).partition(is_in_doubt);
         if trusted.is_empty() {
             return doubted[turn % doubted.len()];
         }
-        doubted.into_iter().for_each(Link::probe);
+        doubted.iter().for_each(|index| self.links[*index].probe());
         trusted[turn % trusted.len()]
     }
 
-    fn request(
+    pub(crate) fn request<B>(
         &self,
         link: &Link,
-        batch: &Batch,
-        options: &str,
-    ) -> Result<Request<Full<Bytes>>, Error> {
-        let path = format!(
-            "{}/v1/streams/{}/records?producer={}&sequence={}{options}",
-            link.prefix,
-            utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
-            utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),
-            batch.sequence
-        );
-        let mut request = Request::post(path).header(CONTENT_TYPE, batch.media_type);
+        path: &str,
+        media_type: &str,
+        body: B,
+    ) -> Result<Request<B>, Error> {
+        let mut request = Request::post(format!("{}{path}", link.prefix));
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
         }
-        request.body(Full::new(batch.body.clone())).map_err(invalid)
+        (request.header(CONTENT_TYPE, media_type).body(body)).map_err(invalid)
     }
 }
 
-fn invalid(error: impl ToString) -> Error {
+/// The gateway that a batch goes to, and why.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    pub link: usize,
+    key: u64,
+    affinity: Option<u16>,
+}
+
+pub(crate) fn invalid(error: impl ToString) -> Error {
     Error::Invalid(error.to_string())
 }
 
@@ -185,7 +208,12 @@ fn number(response: &Response<Bytes>, header: &str) -> Option<u16> {
     response.headers().get(header)?.to_str().ok()?.parse().ok()
 }
 
-fn answer(batch: &Batch, response: &Response<Bytes>) -> Result<Answer, Error> {
+/// What a response says about the batch of `stream` that starts at `sequence`.
+pub(crate) fn answer(
+    stream: &str,
+    sequence: u64,
+    response: &Response<Bytes>,
+) -> Result<Answer, Error> {
     let status = response.status();
     let said = || format!("{status}: {}", String::from_utf8_lossy(response.body()));
     match status {
@@ -198,8 +226,8 @@ fn answer(batch: &Batch, response: &Response<Bytes>) -> Result<Answer, Error> {
             Ok(Answer::Unknown(said()))
         }
         _ => Err(Error::Rejected {
-            stream: batch.stream.into(),
-            sequence: batch.sequence,
+            stream: stream.into(),
+            sequence,
             status: status.as_u16(),
             reason: said(),
         }),

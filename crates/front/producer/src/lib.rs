@@ -1,7 +1,8 @@
 //! Sends records to a Skewproof cluster, each exactly once.
 //!
 //! A [`Producer`] batches records, numbers them, and sends each batch again with the same numbers
-//! until some gateway has saved it. For Arrow bodies or overlapping requests, use [`Gateways`].
+//! until some gateway has saved it. For Arrow bodies or overlapping requests, use [`Gateways`],
+//! and for many small batches a [`Channel`].
 //!
 //! ```no_run
 //! # use skewproof_producer::{Error, Gateways, Producer};
@@ -13,6 +14,7 @@
 //! # Ok(()) }
 //! ```
 
+mod channel;
 mod gateways;
 mod json;
 mod link;
@@ -20,6 +22,7 @@ mod producer;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 
+pub use channel::Channel;
 pub use gateways::{Answer, Batch, Gateways};
 pub use producer::Producer;
 

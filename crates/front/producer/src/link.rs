@@ -5,6 +5,8 @@
 //! Without that limit, handshakes would slow the responses, more requests would find no idle
 //! connection, and they would start still more handshakes.
 
+use std::convert::Infallible;
+use std::fmt::Display;
 use std::io;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
@@ -12,6 +14,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use http_body_util::{BodyExt, Full};
+use hyper::body::{Body, Incoming};
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::header::{HOST, HeaderValue};
 use hyper::{Request, Response, Uri};
@@ -20,20 +23,27 @@ use skewproof_security::Connector;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::lock;
+use crate::{Answer, lock};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+pub const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const MAX_OPENING: usize = 4;
 /// Firewalls forget idle connections without telling either end.
-const IDLE_LIFETIME: Duration = Duration::from_secs(60);
+pub const IDLE_LIFETIME: Duration = Duration::from_secs(60);
 /// A gateway that has answered nothing for this long, though asked, is in doubt.
 const SILENCE: Duration = Duration::from_secs(1);
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 type Connection = SendRequest<Full<Bytes>>;
+/// The task that moves a connection's bytes.
+type Driver = JoinSet<hyper::Result<()>>;
+
+/// A request's body.
+pub trait Sendable: Body<Data = Bytes, Error = Infallible> + Send + 'static {}
+impl<B: Body<Data = Bytes, Error = Infallible> + Send + 'static> Sendable for B {}
 
 pub struct Link {
     pub url: String,
@@ -102,7 +112,7 @@ impl Link {
     /// Sends a request once, and reads the whole answer.
     pub async fn exchange(&self, mut request: Request<Full<Bytes>>) -> io::Result<Response<Bytes>> {
         request.headers_mut().insert(HOST, self.host_header.clone());
-        lock(&self.doubted_from).get_or_insert_with(|| Instant::now() + SILENCE);
+        self.expect_answer(Duration::ZERO);
         let exchange = async {
             let mut connection = self.connection().await?;
             let response = connection.send_request(request).await;
@@ -117,8 +127,36 @@ impl Link {
         let outcome = timeout(ANSWER_TIMEOUT, exchange).await;
         let outcome: io::Result<_> = outcome.unwrap_or_else(|late| Err(late.into()));
         let works = (outcome.as_ref()).is_ok_and(|answer| !answer.status().is_server_error());
-        *lock(&self.doubted_from) = (!works).then(Instant::now);
+        self.note_answer(works);
         outcome
+    }
+
+    /// Begins a request on a connection of its own, which lasts as long as the returned tasks.
+    pub async fn begin(
+        &self,
+        mut request: Request<impl Sendable>,
+    ) -> io::Result<(Response<Incoming>, Driver)> {
+        request.headers_mut().insert(HOST, self.host_header.clone());
+        let turn = timeout(CONNECT_TIMEOUT, self.opening.acquire()).await?;
+        let (mut connection, driver) = timeout(CONNECT_TIMEOUT, self.open()).await??;
+        drop(turn);
+        let response = connection.send_request(request).await;
+        Ok((response.map_err(io::Error::other)?, driver))
+    }
+
+    /// Notes that it has been asked something that it may take `delay` to answer.
+    pub fn expect_answer(&self, delay: Duration) {
+        lock(&self.doubted_from).get_or_insert_with(|| Instant::now() + delay + SILENCE);
+    }
+
+    /// Notes whether it has just been seen to work.
+    pub fn note_answer(&self, works: bool) {
+        *lock(&self.doubted_from) = (!works).then(Instant::now);
+    }
+
+    /// The outcome of a request that it has not answered.
+    pub fn unanswered(&self, why: impl Display) -> Answer {
+        Answer::Unknown(format!("{} did not answer: {why}", self.url))
     }
 
     async fn connection(&self) -> io::Result<Connection> {
@@ -130,7 +168,9 @@ impl Link {
             connection = self.reuse() => Ok(connection),
             turn = async { timeout_at(deadline, self.opening.acquire()).await } => {
                 let _turn = turn?;
-                timeout(CONNECT_TIMEOUT, self.open()).await?
+                let (connection, mut driver) = timeout(CONNECT_TIMEOUT, self.open()).await??;
+                driver.detach_all();
+                Ok(connection)
             }
         }
     }
@@ -153,7 +193,7 @@ impl Link {
         idle.pop().map(|(connection, _)| connection)
     }
 
-    async fn open(&self) -> io::Result<Connection> {
+    async fn open<B: Sendable>(&self) -> io::Result<(SendRequest<B>, Driver)> {
         let socket = TcpStream::connect((self.host.as_str(), self.port)).await?;
         socket.set_nodelay(true)?;
         match &self.tls {
@@ -163,11 +203,10 @@ impl Link {
     }
 }
 
-async fn speak_http(
+async fn speak_http<B: Sendable>(
     stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
-) -> io::Result<Connection> {
+) -> io::Result<(SendRequest<B>, Driver)> {
     let handshake = http1::handshake(TokioIo::new(stream)).await;
     let (connection, driver) = handshake.map_err(io::Error::other)?;
-    tokio::spawn(driver);
-    Ok(connection)
+    Ok((connection, JoinSet::from_iter([driver])))
 }

@@ -143,6 +143,11 @@ impl Appender {
     /// Saves some requests in one entry of a partition, so that they keep their order. A producer's
     /// records for a stream must always go to the same partition.
     pub async fn save_in(&self, partition: u32, records: Vec<Records>) -> Result<Receipt, Refusal> {
+        self.submit(partition, records)?.outcome().await
+    }
+
+    /// The same, without waiting for the outcome.
+    pub fn submit(&self, partition: u32, records: Vec<Records>) -> Result<Saving, Refusal> {
         let bytes = records.iter().map(Records::bytes).sum::<usize>();
         let largest = records.iter().map(Records::bytes).max().unwrap_or(0);
         for (bytes, limit) in [(largest, MAX_RECORDS_BYTES), (bytes, MAX_TOGETHER_BYTES)] {
@@ -158,7 +163,6 @@ impl Appender {
             .clone()
             .try_acquire_many_owned((bytes + REQUEST_OVERHEAD_BYTES) as u32);
         let room = room.map_err(|_| behind())?;
-        let stopped = || Refusal::Unknown("the gateway is stopping".into());
         let queue = self.queues.get(partition as usize).ok_or_else(|| {
             let why = format!("the log had no input partition {partition} when this node started");
             Refusal::Unknown(why)
@@ -174,8 +178,22 @@ impl Appender {
             },
         };
         queue.send(waiting).map_err(|_| stopped())?;
-        outcome.await.map_err(|_| stopped())?
+        Ok(Saving(outcome))
     }
+}
+
+/// Records that are on their way to the log.
+pub struct Saving(oneshot::Receiver<Outcome>);
+
+impl Saving {
+    /// Returns once they are durable.
+    pub async fn outcome(self) -> Result<Receipt, Refusal> {
+        self.0.await.map_err(|_| stopped())?
+    }
+}
+
+fn stopped() -> Refusal {
+    Refusal::Unknown("the gateway is stopping".into())
 }
 
 fn behind() -> Refusal {

@@ -14,9 +14,9 @@ use arrow::datatypes::{
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::Malformed;
 use crate::block::{Allowance, Block};
 use crate::words::Words;
+use crate::{Malformed, readings};
 
 /// One encoded column. `B` is an owned buffer when the column is written, and a slice of the entry
 /// when it is read.
@@ -57,6 +57,11 @@ enum Values<B> {
     },
     /// It only keeps the place of a column that has been dropped.
     Absent,
+    /// Doubles, each of which is `digits / 10^decimals`.
+    Reading {
+        decimals: u8,
+        digits: Words<B>,
+    },
 }
 
 /// The bytes that `array` takes before compression.
@@ -123,6 +128,7 @@ impl Column<'_, &[u8]> {
             Values::Int(_) | Values::Date(_) => 4 * rows,
             Values::BigInt(_)
             | Values::Double(_)
+            | Values::Reading { .. }
             | Values::Timestamp(_)
             | Values::TimestampTz(_) => 8 * rows,
             Values::Decimal { .. } => 16 * rows,
@@ -188,7 +194,14 @@ impl Values<Bytes> {
             DataType::Int32 => Self::Int(words::<Int32Type>(parts, i64::from)),
             DataType::Int64 => Self::BigInt(words::<Int64Type>(parts, |value| value)),
             DataType::Float64 => {
-                Self::Double(words::<Float64Type>(parts, |value| value.to_bits() as i64))
+                let bits = present::<Float64Type>(parts, |value| value.to_bits() as i64);
+                match readings::to_digits(&bits) {
+                    Some((decimals, digits)) => Self::Reading {
+                        decimals,
+                        digits: Words::encode(&digits),
+                    },
+                    None => Self::Double(Words::encode(&bits)),
+                }
             }
             DataType::Date32 => Self::Date(words::<Date32Type>(parts, i64::from)),
             DataType::Timestamp(TimeUnit::Microsecond, None) => {
@@ -245,6 +258,9 @@ impl Values<&[u8]> {
             Self::Double(words) => {
                 rows.array::<Float64Type>(words, |word| f64::from_bits(word as u64))
             }
+            Self::Reading { decimals, digits } => {
+                rows.array::<Float64Type>(digits, readings::from_digits(*decimals))
+            }
             Self::Date(words) => rows.array::<Date32Type>(words, |word| word as i32),
             Self::Timestamp(words) => rows.array::<TimestampMicrosecondType>(words, |word| word),
             Self::TimestampTz(words) => {
@@ -270,11 +286,18 @@ impl Values<&[u8]> {
     }
 }
 
-/// The values that are not NULL.
 fn words<T: ArrowPrimitiveType>(
     parts: &[&dyn Array],
     word: impl Fn(T::Native) -> i64,
 ) -> Words<Bytes> {
+    Words::encode(&present::<T>(parts, word))
+}
+
+/// The values that are not NULL.
+fn present<T: ArrowPrimitiveType>(
+    parts: &[&dyn Array],
+    word: impl Fn(T::Native) -> i64,
+) -> Vec<i64> {
     let mut words = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
     for part in parts {
         let values = part.as_primitive::<T>().values();
@@ -283,7 +306,7 @@ fn words<T: ArrowPrimitiveType>(
             None => words.extend(values.iter().map(|&value| word(value))),
         }
     }
-    Words::encode(&words)
+    words
 }
 
 /// The rows of a column that is being decoded.

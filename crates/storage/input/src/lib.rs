@@ -18,6 +18,7 @@ mod meter;
 mod packed;
 mod pieces;
 mod producer;
+mod readings;
 mod seen;
 mod topic_note;
 mod topic_place;
@@ -26,7 +27,7 @@ mod words;
 
 use arrow::array::RecordBatch;
 
-pub use appender::{Appender, Receipt, Refusal};
+pub use appender::{Appender, Receipt, Refusal, Saving};
 pub use discards::{Discards, RequestId};
 pub use entry::{Stamp, pack, pack_stamped, unpack};
 pub use fresh::Fresh;

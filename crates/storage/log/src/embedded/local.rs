@@ -42,7 +42,7 @@ impl Log for LocalLog {
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         check_size(&bytes, self.max_entry_bytes())?;
-        self.0.append(partition, bytes.into()).map(Some)
+        self.0.append(partition, bytes).map(Some)
     }
 
     /// The entries share their fsyncs.
@@ -50,7 +50,7 @@ impl Log for LocalLog {
         entries
             .iter()
             .try_for_each(|entry| check_size(entry, self.max_entry_bytes()))?;
-        let submit = |entry: Bytes| self.0.submit(partition, entry.into());
+        let submit = |entry: Bytes| self.0.submit(partition, entry);
         let waits: Result<Vec<_>, _> = entries.into_iter().map(submit).collect();
         waits?.into_iter().try_for_each(|wait| wait().map(drop))
     }

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+use bytes::{Bytes, BytesMut};
 use skewproof_security::{Blocking, Connection, Listener};
 
 use super::{
@@ -24,6 +25,8 @@ use crate::{LogError, MAX_ENTRY_BYTES, Partition, Partitions};
 
 const MAX_CONNECTIONS: usize = 4096;
 const COPY_BYTES: usize = 64 << 10;
+/// A connection keeps the memory of an entry up to this size for the next, since fresh pages are dear.
+const REUSED_BYTES: usize = 2 << 20;
 const SILENCE_LIMIT: Duration = Duration::from_secs(60);
 
 /// Serves the file log in `dir`, creating it with `partitions` if it is new.
@@ -88,6 +91,7 @@ fn serve_connection(store: &Store, connection: Blocking) -> io::Result<()> {
         return Err(io::Error::other("not a client of this log"));
     }
     send(incoming.get_mut(), &Reply::Label(store.label))?;
+    let mut buffer = BytesMut::new();
     loop {
         let mut length = [0; 2];
         incoming.read_exact(&mut length)?;
@@ -98,7 +102,7 @@ fn serve_connection(store: &Store, connection: Blocking) -> io::Result<()> {
                 length,
                 checksum,
             } => {
-                let entry = take(&mut incoming, length as usize)?;
+                let entry = take_entry(&mut incoming, length as usize, &mut buffer)?;
                 if crc32fast::hash(&entry) != checksum {
                     tracing::warn!("an entry for {partition} was damaged on its way to the log");
                     return Err(io::Error::other("an entry fails its checksum"));
@@ -169,6 +173,15 @@ fn send_some(socket: &mut Blocking, file: &std::fs::File, bytes: u64) -> io::Res
 
 fn send(socket: &mut Blocking, reply: &Reply) -> io::Result<()> {
     socket.write_all(&wire::encode(reply)?)
+}
+
+fn take_entry(incoming: &mut impl Read, length: usize, buffer: &mut BytesMut) -> io::Result<Bytes> {
+    if length > REUSED_BYTES {
+        return take(incoming, length).map(Bytes::from);
+    }
+    buffer.resize(length, 0);
+    incoming.read_exact(buffer)?;
+    Ok(buffer.split().freeze())
 }
 
 fn take(incoming: &mut impl Read, length: usize) -> io::Result<Vec<u8>> {

@@ -18,6 +18,8 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
+use bytes::Bytes;
+
 use super::{
     ledger::Ledger,
     segment,
@@ -124,7 +126,7 @@ impl Store {
     }
 
     /// Blocks until the entry is durable.
-    pub fn append(&self, partition: Partition, entry: Vec<u8>) -> Result<u64, LogError> {
+    pub fn append(&self, partition: Partition, entry: Bytes) -> Result<u64, LogError> {
         self.submit(partition, entry)?()
     }
 
@@ -132,7 +134,7 @@ impl Store {
     pub fn submit(
         &self,
         partition: Partition,
-        entry: Vec<u8>,
+        entry: Bytes,
     ) -> Result<impl FnOnce() -> Result<u64, LogError> + use<>, LogError> {
         let (reply, offset) = sync_channel(1);
         let _ = self.parts(partition)?.1.send(Append { entry, reply });

@@ -13,6 +13,8 @@ use std::{
     },
 };
 
+use bytes::Bytes;
+
 use super::{
     format::{Cursor, HEADER_BYTES, Header, Summary},
     ledger::Ledger,
@@ -31,7 +33,7 @@ const RESERVE_BYTES: u64 = 256 << 20;
 const TINY_ENTRY_BYTES: usize = 16;
 
 pub struct Append {
-    pub entry: Vec<u8>,
+    pub entry: Bytes,
     pub reply: SyncSender<Result<u64, LogError>>,
 }
 

@@ -15,10 +15,11 @@ use arrow::array::RecordBatch;
 use arrow::ipc::MetadataVersion;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use bytes::Bytes;
+use futures::FutureExt;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use skewproof_feed::Feed;
-use skewproof_producer::{Answer, Batch, Gateways};
+use skewproof_producer::{Answer, Batch, Channel, Gateways};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
@@ -28,6 +29,10 @@ use crate::prefix::Prefix;
 pub use options::Sending;
 
 const MAX_ROWS: u64 = 8192;
+/// A channel is answered only now and then, so this many of its small batches count as one request in flight.
+const SMALL_BATCHES: u32 = 4;
+const ANSWER_EVERY: Duration = Duration::from_millis(100);
+const ARROW: &str = "application/vnd.apache.arrow.stream";
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 /// How long after the feed's end producers keep trying.
 const OVERTIME: Duration = Duration::from_secs(30);
@@ -55,7 +60,7 @@ pub struct Producers {
     pub sending: Sending,
     /// What they have sent so far.
     pub totals: Totals,
-    gateways: Gateways,
+    gateways: Arc<Gateways>,
     in_flight: Arc<Semaphore>,
     acknowledged: Mutex<Prefix>,
 }
@@ -81,8 +86,10 @@ impl Producers {
         Ok(Self {
             feed,
             totals: Totals::default(),
-            gateways: cluster.gateways()?,
-            in_flight: Arc::new(Semaphore::new(sending.in_flight as usize)),
+            gateways: cluster.gateways()?.into(),
+            in_flight: Arc::new(Semaphore::new(
+                sending.in_flight as usize * SMALL_BATCHES as usize,
+            )),
             acknowledged: Mutex::default(),
             sending,
         })
@@ -177,6 +184,18 @@ impl Producers {
         let mut ticks = interval_at(start + interval * producer / settings.producers, interval);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Skip);
         let mut random = SmallRng::seed_from_u64(settings.seed ^ u64::from(producer) << 32);
+        // A preload's batches are large, so a channel would gain nothing.
+        let is_plain = self.sending.plain_requests || !matches!(part, Part::Run { .. });
+        let name = self.sending.producer_name(producer);
+        let channel = || {
+            Arc::new(Channel::new(
+                self.gateways.clone(),
+                &name,
+                ARROW,
+                ANSWER_EVERY,
+            ))
+        };
+        let channel = (!is_plain).then(channel);
         let mut requests = JoinSet::new();
         let mut now = None;
         while now != Some(end) {
@@ -193,15 +212,25 @@ impl Producers {
                     }
                     *sent = batch.end;
                     for (sequences, delay) in self.sending.requests(batch, &mut random) {
-                        let permit = self.in_flight.clone().acquire_owned().await?;
-                        let producers = self.clone();
-                        requests.spawn(async move {
+                        let rows = sequences.end - sequences.start;
+                        let is_small = !is_plain && rows * u64::from(SMALL_BATCHES) <= MAX_ROWS;
+                        let weight = if is_small { 1 } else { SMALL_BATCHES };
+                        let permit = self.in_flight.clone().acquire_many_owned(weight).await?;
+                        let (producers, channel) = (self.clone(), channel.clone());
+                        let mut request = Box::pin(async move {
                             let _permit = permit;
                             if !delay.is_zero() {
                                 sleep(delay).await;
                             }
-                            producers.deliver(stream, producer, sequences, part).await
+                            producers
+                                .deliver(stream, producer, sequences, part, channel)
+                                .await
                         });
+                        // Beginning here lets a channel carry all the streams' batches in one write.
+                        match (!is_plain).then(|| (&mut request).now_or_never()).flatten() {
+                            Some(outcome) => outcome?,
+                            None => drop(requests.spawn(request)),
+                        }
                     }
                 }
                 while let Some(outcome) = requests.try_join_next() {
@@ -219,6 +248,7 @@ impl Producers {
         producer: u32,
         sequences: Range<u64>,
         part: Part,
+        channel: Option<Arc<Channel>>,
     ) -> Result<()> {
         let body = encode(&self.feed.batch(stream, producer, sequences.clone()))?;
         let stream = self.feed.streams()[stream].name;
@@ -227,14 +257,18 @@ impl Producers {
             stream,
             producer: &producer,
             sequence: sequences.start,
-            media_type: "application/vnd.apache.arrow.stream",
+            media_type: ARROW,
             body,
         };
         let totals = &self.totals;
         while !part.is_over() {
             totals.requests.fetch_add(1, Relaxed);
             totals.bytes.fetch_add(batch.body.len() as u64, Relaxed);
-            match self.gateways.post(&batch).await? {
+            let answer = match &channel {
+                Some(channel) => channel.send(stream, batch.sequence, &batch.body).await?,
+                None => self.gateways.post(&batch).await?,
+            };
+            match answer {
                 Answer::Saved => {
                     self.acknowledged()
                         .insert(stream, &producer, sequences, |new| {

@@ -17,7 +17,13 @@ pub struct Sending {
     /// [default: a tenth of the number of producers, from 10 to 1000]
     #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
     pub send_every_ms: Option<u64>,
-    /// The most requests that may await an answer. Beyond it, requests grow instead.
+    // Gains a measure of what producers without a channel cost. Off because a gateway then spends
+    // most of its time on requests. Turn it on to size a cluster for such producers. See
+    // journal/ingest-channels.md.
+    /// Send each batch as a request of its own, instead of keeping a channel open for each producer.
+    #[arg(long)]
+    pub plain_requests: bool,
+    /// The most requests that may await an answer, with a channel's small batches as a quarter each. Beyond it, requests grow instead.
     #[arg(long, default_value_t = 2048, value_parser = clap::value_parser!(u32).range(1..))]
     pub in_flight: u32,
     // Gains a check that records count once, which is nothing to measure. Off because it adds load

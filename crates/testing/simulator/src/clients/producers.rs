@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use arrow::array::{ArrayRef, BooleanArray, Int32Array, Int64Array, RecordBatch};
 use futures::future::join_all;
-use skewproof_input::{Receipt, Records};
+use skewproof_input::{Producer, Receipt, Records};
 use tokio::time::{sleep, timeout};
 
 use super::Clients;
@@ -18,6 +18,8 @@ use crate::setup::Setup;
 
 /// The end of each script is kept for timing the cluster after the faults.
 pub const PROBES: u64 = 16;
+/// Long enough for a channel's batches to go in different entries of the log.
+const BETWEEN_BATCHES: Duration = Duration::from_millis(8);
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Two producers for each stream. Keys are mostly the small integers that shuffled plans take for hot.
@@ -125,24 +127,42 @@ impl Clients {
         self.send(script, sequences).await.is_some()
     }
 
+    /// Sends the records as one request, or as a channel's batches, of which any may fail by itself.
+    /// Returns the latest receipt if all were saved.
     async fn send(&self, script: &Script, sequences: Range<u64>) -> Option<Receipt> {
-        let mut columns = columns(script, sequences.clone());
-        let (stream, producer) = (STREAMS[script.stream], script.name.as_str().into());
+        let Range { start, end } = sequences;
+        let middle = start + (end - start) * (start % 3) / 3;
+        let mut batches = vec![start..middle, middle..end];
+        batches.retain(|it| !it.is_empty());
+        let contents = batches
+            .iter()
+            .map(|it| (it.start, columns(script, it.clone())));
+        let contents = Vec::from_iter(contents);
+        let (stream, producer) = (STREAMS[script.stream], Producer::from(script.name.as_str()));
         let gateway = self.world.any_gateway();
         let request = self.world.ask(&gateway, |client| async move {
-            let stream = client.catalog().stream(stream)?.clone();
-            columns.truncate(stream.columns.len());
-            let records = Records {
-                stream: stream.id,
-                producer,
-                sequence: sequences.start,
-                skipped: 0,
-                batch: RecordBatch::try_new(stream.schema(), columns).expect("they match"),
-            };
-            client.save(records).await.ok()
+            let (stream, mut submitted) = (client.catalog().stream(stream)?.clone(), Vec::new());
+            for (sequence, mut columns) in contents {
+                if sequence > start {
+                    sleep(BETWEEN_BATCHES).await;
+                }
+                columns.truncate(stream.columns.len());
+                let records = Records {
+                    stream: stream.id,
+                    producer: producer.clone(),
+                    sequence,
+                    skipped: 0,
+                    batch: RecordBatch::try_new(stream.schema(), columns).expect("they match"),
+                };
+                submitted.push(client.submit(records).await.ok()?);
+            }
+            Some(client.settle(submitted).await)
         });
-        let receipt = timeout(REQUEST_TIMEOUT, request).await.ok()???;
-        self.oracle.acknowledge(script, sequences);
-        Some(receipt)
+        let outcomes = timeout(REQUEST_TIMEOUT, request).await.ok()???;
+        for (sequences, _) in batches.into_iter().zip(&outcomes).filter(|it| it.1.is_ok()) {
+            self.oracle.acknowledge(script, sequences);
+        }
+        let receipts: Vec<Receipt> = outcomes.into_iter().collect::<Result<_, _>>().ok()?;
+        (receipts.into_iter()).max_by_key(|it| it.offset.unwrap_or(u64::MAX))
     }
 }

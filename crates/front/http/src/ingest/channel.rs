@@ -1,0 +1,274 @@
+//! `POST /v1/channel`: one request that stays open, and carries a producer's batches for any streams.
+//!
+//! Each batch is checked and saved exactly as a request of its own would be. What they share is the
+//! connection's reads, one marker in the control log for each answer, and the answer itself, which
+//! covers all the batches that came before it. A batch is handed to the log as soon as it has arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::{Query, Request};
+use axum::http::request::Parts;
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use skewproof_gateway::Submitted;
+use skewproof_query::Stream;
+use skewproof_serve::Claim;
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+
+use super::{Head, Ingest, Parameters, check_producer, check_right};
+use crate::body::Portions;
+use crate::{Reading, Rejection, guard};
+
+pub const PATH: &str = "/v1/channel";
+const MAX_ANSWER_INTERVAL_MS: u64 = 1000;
+/// A channel is not read while this many of its batches wait for the next answer.
+const MAX_UNANSWERED: usize = 1024;
+/// A channel is closed if its sender leaves its answers unread for this long.
+const UNREAD_LIMIT: Duration = Duration::from_secs(30);
+
+/// The line before a batch's body.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Label {
+    stream: String,
+    sequence: Option<u64>,
+    bytes: usize,
+}
+
+/// A batch that is on its way to the log.
+struct Taken {
+    stream: Arc<Stream>,
+    /// `None` if it has no records.
+    submitted: Option<Submitted>,
+    /// With the stream's name as it was given, for the channel's first batch of each stream.
+    affinity: Option<(String, u16)>,
+    /// Its body's share of the gateway's memory, which its records may still use.
+    _room: Claim,
+}
+
+#[derive(Default, Serialize)]
+struct Answer {
+    /// How many of the channel's batches are saved, or have been listed as failed.
+    answered: u64,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    failed: Vec<Failure>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    affinity: BTreeMap<String, u16>,
+}
+
+#[derive(Serialize)]
+struct Failure {
+    /// Counts from 0.
+    batch: u64,
+    status: u16,
+    #[serde(flatten)]
+    rejection: Rejection,
+}
+
+impl Answer {
+    fn fail(&mut self, batch: u64, rejection: Rejection) {
+        self.failed.push(Failure {
+            batch,
+            status: rejection.status.as_u16(),
+            rejection,
+        });
+    }
+}
+
+impl Ingest {
+    /// Answers a request for a channel at once, and serves the channel in a task of its own.
+    pub fn open_channel(self: Arc<Self>, request: Request) -> BoxFuture<'static, Response> {
+        let (parts, body) = request.into_parts();
+        let head = match self.admit_channel(&parts) {
+            Ok(head) => head,
+            Err(why) => {
+                return Box::pin(async move { guard::refuse(why, &parts.headers, body).await });
+            }
+        };
+        Box::pin(async move {
+            let mut portions = Portions::new(body);
+            if head.expects_continue {
+                // A client is told to continue only if its body is read before it is answered.
+                portions.has_more().await;
+            }
+            let (answers, mut lines) = mpsc::channel(1);
+            tokio::spawn(async move {
+                let interval = head
+                    .parameters
+                    .as_ref()
+                    .ok()
+                    .and_then(|it| it.answer_every_ms);
+                let (batches, unanswered) = mpsc::channel(MAX_UNANSWERED);
+                let reading = async {
+                    self.read_batches(head, portions, batches).await;
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    () = reading => {}
+                    () = self.answer_batches(interval, unanswered, answers) => {}
+                }
+            });
+            let lines = futures::stream::poll_fn(move |context| {
+                (lines.poll_recv(context)).map(|line| line.map(Ok::<Bytes, Infallible>))
+            });
+            let headers = [
+                (header::CONTENT_TYPE, "application/x-ndjson"),
+                (header::CONNECTION, "close"),
+            ];
+            (headers, Body::from_stream(lines)).into_response()
+        })
+    }
+
+    fn admit_channel(&self, Parts { uri, headers, .. }: &Parts) -> Result<Head, Rejection> {
+        let identify = |users| guard::identify(users, headers);
+        let user = self.users.as_ref().map(identify).transpose()?;
+        let Query(parameters) =
+            Query::<Parameters>::try_from_uri(uri).map_err(Rejection::invalid)?;
+        (parameters.producer.as_deref()).map_or(Ok(()), check_producer)?;
+        if parameters.sequence.is_some() || parameters.wait.is_some() || parameters.dry_run {
+            return Err(Rejection::invalid(
+                "expected no sequence, wait or dry_run for a channel",
+            ));
+        }
+        if parameters.answer_every_ms > Some(MAX_ANSWER_INTERVAL_MS) {
+            let error = format!("expected answer_every_ms of at most {MAX_ANSWER_INTERVAL_MS}");
+            return Err(Rejection::invalid(error));
+        }
+        if headers.contains_key(header::CONTENT_ENCODING) {
+            let error = "expected no Content-Encoding for a channel: compress inside Arrow instead";
+            return Err(Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, error));
+        }
+        Ok(Head {
+            stream: String::new(),
+            user,
+            expects_continue: headers.contains_key(header::EXPECT),
+            format: Ok(Reading::of(headers)?),
+            parameters: Ok(parameters),
+        })
+    }
+
+    /// Ends with the request's body, or at the first batch whose end cannot be found.
+    async fn read_batches(
+        &self,
+        mut head: Head,
+        mut portions: Portions,
+        batches: mpsc::Sender<Result<Taken, Rejection>>,
+    ) {
+        let mut streams = BTreeSet::new();
+        while portions.has_more().await {
+            let Ok(place) = batches.reserve().await else {
+                return;
+            };
+            place.send(self.take(&mut head, &mut portions, &mut streams).await);
+        }
+    }
+
+    /// Reads the next batch, and hands it to the log. `streams` has the ids of those met so far.
+    async fn take(
+        &self,
+        head: &mut Head,
+        portions: &mut Portions,
+        streams: &mut BTreeSet<u64>,
+    ) -> Result<Taken, Rejection> {
+        let label: Label = serde_json::from_slice(&portions.line().await?).map_err(|error| {
+            let expected = r#"expected a line such as {"stream":"s","sequence":0,"bytes":12}"#;
+            portions.abandon(Rejection::invalid(format!("{expected} ({error})")))
+        })?;
+        let body = self
+            .bodies
+            .read_portion(self.user_name(head), portions, label.bytes)
+            .await?;
+        self.check_token(head)
+            .map_err(|why| portions.abandon(why))?;
+        check_right(head.user.as_deref(), &label.stream)?;
+        head.stream = label.stream;
+        if let Ok(parameters) = &mut head.parameters {
+            if parameters.producer.is_some() != label.sequence.is_some() {
+                let error = "expected a sequence for a batch exactly if its channel has a producer";
+                return Err(Rejection::invalid(error));
+            }
+            parameters.sequence = label.sequence;
+        }
+        let (stream, records) = self.resolve(head, Ok(&body.bytes)).await?;
+        let affinity = || self.client.affinity(&stream, &records.producer);
+        let affinity = (!streams.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
+        let submitted = match records.batch.num_rows() {
+            0 => None,
+            _ => Some(self.client.submit(records).await?),
+        };
+        streams.insert(stream.id);
+        Ok(Taken {
+            stream,
+            submitted,
+            affinity,
+            _room: body.room,
+        })
+    }
+
+    async fn answer_batches(
+        &self,
+        interval_ms: Option<u64>,
+        mut unanswered: mpsc::Receiver<Result<Taken, Rejection>>,
+        answers: mpsc::Sender<Bytes>,
+    ) {
+        let mut answered = 0;
+        while let Some(first) = unanswered.recv().await {
+            // All channels with one interval answer at the same moments, and so share their markers.
+            if let Some(ms) = interval_ms.filter(|ms| *ms > 0 && !unanswered.is_closed()) {
+                let past = self.started.elapsed().as_millis() as u64 % ms;
+                sleep(Duration::from_millis(ms - past)).await;
+            }
+            let mut batches = vec![first];
+            batches.extend(std::iter::from_fn(|| unanswered.try_recv().ok()));
+            let answer = self.answer(answered, batches).await;
+            answered = answer.answered;
+            let mut line = serde_json::to_vec(&answer).expect("an answer is plain JSON");
+            line.push(b'\n');
+            let Ok(Ok(())) = timeout(UNREAD_LIMIT, answers.send(line.into())).await else {
+                return;
+            };
+        }
+    }
+
+    /// Waits for the outcomes of `batches`, of which the first has the number `first`.
+    async fn answer(&self, first: u64, mut batches: Vec<Result<Taken, Rejection>>) -> Answer {
+        let mut answer = Answer {
+            answered: first + batches.len() as u64,
+            ..Answer::default()
+        };
+        let mut saving = (Vec::new(), Vec::new());
+        for (number, batch) in (first..).zip(&mut batches) {
+            match batch {
+                Ok(taken) => {
+                    saving.extend(
+                        taken
+                            .submitted
+                            .take()
+                            .map(|it| ((number, &taken.stream), it)),
+                    );
+                    answer.affinity.extend(taken.affinity.take());
+                }
+                Err(rejection) => answer.fail(number, rejection.clone()),
+            }
+        }
+        let (numbers, submitted) = saving;
+        for ((number, stream), outcome) in
+            numbers.into_iter().zip(self.client.settle(submitted).await)
+        {
+            if let Err(refusal) = outcome.and_then(|_| self.client.confirm_names(stream)) {
+                answer.fail(number, refusal.into());
+            }
+        }
+        answer.failed.sort_by_key(|it| it.batch);
+        answer
+    }
+}
