@@ -31,6 +31,15 @@ A slow statement could lose to quick ones for ever. A gateway that has lost twic
 For each change of the layout, every coordinator encoded all views, the leader did so twice more and compressed them, and every worker decoded and checked them all.
 A patch now holds only the views that changed, and only those are checked. The catalog's maps are persistent, since the compiler copies a catalog many times for one statement.
 
+Then 64 connections to two gateways created 4,000 views that share one, in a test build on a host with twice as much work as cores. These are single runs:
+
+| | seconds | CPU seconds of a coordinator | of both gateways |
+|---|---|---|---|
+| with batches and small patches | 41.8 | 8.4 | 56.8 |
+| and a new view checked and deployed by itself | 14.7 | 1.7 | 23.6 |
+
+The guess that a few passes over 4,000 pointers would cost nothing was wrong: each looked every view up by name. A gateway still makes such passes, to find the difference and to choose what is shared.
+
 ## What failed
 
 `imbl` 6.1 has `OrdMap::diff`, which passes over shared nodes. Reading it showed that it also passes over the first entry after one, without comparing it. That would have left a change out of the log.

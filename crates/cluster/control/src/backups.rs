@@ -68,7 +68,7 @@ impl ControlState {
         let mut state = self.without_backups();
         state.mark = Mark::default().after(first_entry);
         (state.binding, state.cluster) = (state.mark, state.mark.checksum);
-        (state.leader, state.witnesses, state.holds) = Default::default();
+        (state.leader, state.witnesses, state.holds, state.messages) = Default::default();
         (state.past_leaders, state.logged_filters, state.unfinished) = Default::default();
         let partitions = 0..self.input_partitions().unwrap_or(0);
         state.input_starts = partitions.map(|it| self.retention.first_kept(it)).collect();

@@ -90,6 +90,7 @@ impl ControlState {
         }
         (definition.premise.iter()).try_for_each(|premise| self.check_premise(premise))?;
         let touched = Vec::from_iter(definition.change.views_in(&self.catalog).into_keys());
+        let added = definition.change.only_added(&self.catalog);
         let catalog = (self.catalog.changed(definition.change)).ok_or_else(inconsistent)?;
         let before = std::mem::replace(&mut self.catalog, Arc::new(catalog));
         self.catalog_epoch += 1;
@@ -103,7 +104,10 @@ impl ControlState {
             self.births = Arc::new(births.collect());
         }
         Arc::make_mut(&mut self.owners).edit(definition.owners);
-        self.share(definition.sharing);
+        match &added {
+            Some(views) => self.share_added(views, definition.sharing),
+            None => self.share(definition.sharing),
+        }
         self.relabel(
             touched.into_iter(),
             !before.streams.ptr_eq(&self.catalog.streams),
@@ -111,7 +115,7 @@ impl ControlState {
         for (heir, donor) in definition.heirs {
             self.inherit(heir, donor);
         }
-        for view in definition.resumed {
+        for &view in &definition.resumed {
             self.accept_gap(view);
             if let Some(provider) = self.provider(view) {
                 self.resume(provider.view.id);
@@ -119,7 +123,10 @@ impl ControlState {
             // It may have been suspended while it was leaving a shared view, which still answers for it.
             self.resume(view);
         }
-        self.review_policies(&before);
+        // A new dependent has nothing to interrupt, and the next decision finds whether its source has failed.
+        if added.is_none() || !definition.resumed.is_empty() {
+            self.review_policies(&before);
+        }
         Ok(())
     }
 

@@ -186,6 +186,8 @@ pub enum Change {
     EndReplacement(ViewId, Result<(), String>),
     /// Drops the kept view with this id.
     DropKept(ViewId),
+    /// Activates this version of the messages between nodes.
+    Messages(u8),
     /// Completes a checkpoint, or records something about the kept ones.
     Checkpoints(CheckpointChange),
     /// Sets the views whose input is refused for lack of memory, each with the reason.

@@ -152,6 +152,25 @@ impl ControlState {
         self.deploy();
     }
 
+    /// The same if the catalog has only gained `views`. It seldom needs to visit the others.
+    pub(crate) fn share_added(&mut self, views: &[Arc<View>], change: SharingChange) {
+        let moves_peers = |it: &NewInstance| matches!(it.provider, Provider::New { .. });
+        if !change.leaving.is_empty() || change.new.as_ref().is_some_and(moves_peers) {
+            return self.share(change);
+        }
+        change.new.and_then(|new| self.add_instance(new));
+        for view in views {
+            if self.sharing.0.contains_key(&view.id) {
+                let instance = Arc::make_mut(&mut self.sharing).0.entry(view.id);
+                instance.and_modify(|it| it.providers.push((0, it.wanted)));
+            }
+            if self.providers(view.id) == [view.id] {
+                let deployment = Deployment::new(view.clone(), self.catalog.options(view.id));
+                self.edit_layout().views.insert(view.id, deployment);
+            }
+        }
+    }
+
     fn add_instance(&mut self, new: NewInstance) -> Option<()> {
         let (family, template) = match new.family {
             Family::Of(view) => {

@@ -123,6 +123,9 @@ pub struct ControlState {
     /// If the cluster was restored from a backup, the offset at which each partition of its log begins.
     #[serde(default)]
     pub input_starts: Arc<[u64]>,
+    /// The version of the messages that a leader has activated, or zero.
+    #[serde(default)]
+    pub messages: u8,
     /// The restores that have added input partitions, oldest first.
     #[serde(default)]
     pub widenings: Vec<crate::Widening>,
@@ -415,6 +418,7 @@ impl ControlState {
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
             Change::Cut(cut) => self.cut(cut),
             Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
+            Change::Messages(version) => self.messages = version,
             Change::DropKept(view) => self.drop_kept(view),
             Change::Checkpoints(change) => self.change_checkpoints(change),
             Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),

@@ -19,6 +19,12 @@ pub fn news(old: &ControlState, new: &ControlState, liveness: &Liveness) -> Vec<
             new.head()
         ));
     }
+    if old.messages != new.messages {
+        lines.push(format!(
+            "activated version {} of the messages",
+            new.messages
+        ));
+    }
     if old.backpressure != new.backpressure {
         lines.push(match new.backpressure.values().next() {
             Some(why) => format!("refusing input: {why}"),

@@ -29,6 +29,7 @@ pub struct Decider {
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
     lag: LagMonitor,
+    activation: crate::activation::Activation,
     last: LastEvents,
     /// The witnesses that it last said it was waiting for.
     awaited: Vec<Arc<str>>,
@@ -61,6 +62,7 @@ impl Decider {
             positions: vec![Position::default(); input_partitions as usize],
             schedule: checkpoints::CheckpointSchedule::default(),
             lag: LagMonitor::default(),
+            activation: Default::default(),
             last: LastEvents::default(),
             awaited: Vec::new(),
         }
@@ -157,6 +159,9 @@ impl Decider {
             return None;
         }
         let mut changes = if review { self.review() } else { Vec::new() };
+        if review && changes.is_empty() {
+            changes.extend(self.activation.review(&self.state, &self.liveness));
+        }
         if now >= self.next_cut_at()
             && self.hears_a_router()
             && histories::are_all_ours(&self.state, &self.liveness)

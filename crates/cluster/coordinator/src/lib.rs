@@ -13,6 +13,7 @@
 //! `cuts.rs` for versions, `membership.rs` for nodes, `controller.rs` for each view, and
 //! `checkpoints.rs`.
 
+mod activation;
 mod announcements;
 mod builds;
 mod checkpoints;
@@ -311,6 +312,11 @@ impl Coordinator {
     fn hear(&mut self, heartbeats: Vec<Heartbeat>) {
         let (now, mut behind) = (self.decider.liveness.now, Vec::new());
         for heartbeat in heartbeats {
+            // It could read nothing that it was sent. The invitation makes it say so.
+            if heartbeat.report.newest_messages < self.decider.state.messages {
+                self.endpoint.invite(&heartbeat.node);
+                continue;
+            }
             let (node, is_worker) = (&heartbeat.node, heartbeat.node.role == Role::Worker);
             if self.decider.liveness.heard(node).is_none() {
                 self.writers.add(node);

@@ -248,6 +248,13 @@ impl Follower {
         let catalog = self.state.catalog.clone();
         let answer = self.state.apply(entry, bytes);
         lock(&self.control.new_views).note(&catalog, &self.state);
+        let (active, newest) = (self.state.messages, skewproof_net::versions::newest());
+        anyhow::ensure!(
+            active <= newest,
+            "the cluster has moved to version {active} of the messages, and this build speaks \
+             none after {newest}: upgrade this node"
+        );
+        self.control.endpoint.speak(active);
         let mark = self.state.mark;
         if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
             self.catching_up = None;

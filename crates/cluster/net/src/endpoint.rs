@@ -11,6 +11,7 @@
 //! heartbeat with an invitation, since they may advertise their addresses in another spelling.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -20,10 +21,10 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::joint::Gatherings;
-use crate::message::MESSAGES;
 use crate::message::{Body, Envelope};
 use crate::parcel::{self, Contents};
 use crate::peers::Peers;
+use crate::versions;
 use crate::{Call, Host, NodeReport, Notice, Reply};
 
 /// Workers are many, so each names only this many silent peers. That is enough to show it at fault.
@@ -48,6 +49,8 @@ struct Shared {
 #[derive(Default)]
 struct Process {
     cluster: OnceLock<ClusterId>,
+    /// The version of the messages that is known to have been activated, or zero.
+    active_version: AtomicU8,
     /// When it last warned that another cluster is sending to it.
     warned_at: Mutex<Option<Instant>>,
     coordinators: Vec<Address>,
@@ -329,8 +332,7 @@ impl Endpoint {
 
     fn open(&self, bytes: &[u8]) -> Option<Incoming> {
         let opened = parcel::open(bytes, self.0.thread)?;
-        let envelope: Envelope = MESSAGES
-            .decode(opened.message)
+        let envelope: Envelope = versions::decode(opened.message)
             .inspect_err(|error| tracing::warn!("dropped a message: {error}"))
             .ok()?;
         if envelope.cluster.is_none() || envelope.cluster.as_ref() != self.0.process.cluster.get() {
@@ -338,6 +340,9 @@ impl Endpoint {
         }
         let Envelope { from, body, .. } = envelope;
         lock(&self.0.process.peers).hear(split_address(&from).0);
+        if matches!(body, Body::Notice(Notice::Frame(_))) {
+            self.speak(versions::of(opened.message).ok()?);
+        }
         match body {
             Body::Ping => {
                 self.host().send(&from, self.encode(Body::Pong));
@@ -466,12 +471,23 @@ impl Endpoint {
         None
     }
 
+    /// Has the process write this [version](versions) of the messages, unless it writes a later one.
+    pub fn speak(&self, version: u8) {
+        if version > self.0.process.active_version.load(Relaxed) {
+            self.0.process.active_version.store(version, Relaxed);
+        }
+    }
+
     pub(crate) fn encode(&self, body: Body) -> Bytes {
-        MESSAGES.encode(&Envelope {
-            cluster: self.0.process.cluster.get().copied(),
-            from: self.node().address.clone(),
-            body,
-        })
+        let version = (self.0.process.active_version.load(Relaxed)).max(versions::OLDEST);
+        versions::encode(
+            version,
+            &Envelope {
+                cluster: self.0.process.cluster.get().copied(),
+                from: self.node().address.clone(),
+                body,
+            },
+        )
     }
 }
 

@@ -26,6 +26,7 @@ mod patch;
 mod peers;
 mod status;
 mod tcp;
+pub mod versions;
 
 pub use activity::{Activity, ConnectionState, Signal};
 pub use dispatch::dispatch;

@@ -20,8 +20,8 @@ use crate::{
     Activity, Admission, LinkTest, Patch, Signal, SilentPeer, Status, StreamReport, Usage,
 };
 
-/// The format of messages. Raise it whenever one of them changes. Nothing stored depends on it.
-pub(crate) const MESSAGES: Format = Format(21);
+/// What every process reads, whichever [version](crate::versions) is active.
+pub(crate) const MESSAGES: Format = Format(crate::versions::OLDEST);
 
 /// A message and its sender.
 #[derive(Serialize, Deserialize)]
@@ -37,14 +37,14 @@ pub struct Envelope {
 pub fn hangup(last: &[u8]) -> Option<Bytes> {
     Some(MESSAGES.encode(&Envelope {
         body: Body::Notice(Notice::Hangup),
-        ..MESSAGES.decode(last).ok()?
+        ..crate::versions::decode(last).ok()?
     }))
 }
 
 /// Makes a [`Body::Pong`] in the name of the node that is sending the message which starts with `head`.
 pub(crate) fn sign_of_life(head: &[u8]) -> Option<Bytes> {
     let head = crate::parcel::label(head).map_or(head, |(_, message)| message);
-    let (cluster, from) = MESSAGES.decode(head).ok()?;
+    let (cluster, from) = crate::versions::decode_head(head).ok()?;
     Some(MESSAGES.encode(&Envelope {
         cluster,
         from,
@@ -367,6 +367,8 @@ pub struct Heartbeat {
 /// What a node has done. Each role fills in the parts that concern it.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct NodeReport {
+    /// The newest [version of the messages](crate::versions) that it speaks. Each heartbeat fills it in.
+    pub newest_messages: u8,
     /// The sender's time of day, in microseconds since the Unix epoch. Each heartbeat fills it in.
     pub wall_micros: i64,
     /// Whether that time has jumped too recently to be believed. Each heartbeat fills it in too.

@@ -98,9 +98,7 @@ impl Catalog {
         }
         let has_only_grown = known.streams().all(|it| is_same(self.stream(&it.name), it))
             && known.views().all(|it| is_same(self.view(&it.name), it));
-        let suits = |view: &Arc<View>| {
-            view.seed == self.seed() && view.lifted.is_empty() && view.is_sound()
-        };
+        let suits = |view: &Arc<View>| self.suits(view);
         let suits_named =
             |(name, view): (&String, &Arc<View>)| match is_same(known.view(name), view) {
                 true => has_only_grown || self.has_sources_of(view),
@@ -117,6 +115,29 @@ impl Catalog {
             && self.views.iter().all(suits_named)
             && self.pending_views().all(suits)
             && (self.replacements.iter()).all(|it| self.after_replacement(it).is_some())
+    }
+
+    /// The same for a catalog that differs from `known` only by these further views.
+    pub(crate) fn are_sound_additions<'a>(
+        &self,
+        known: &Self,
+        views: &[Arc<View>],
+        mut plain: impl Iterator<Item = &'a Arc<crate::PlainView>>,
+    ) -> bool {
+        let mut ids = BTreeSet::new();
+        let mut is_new = |id| known.last_id < id && id <= self.last_id && ids.insert(id);
+        self.last_id < ID_LIMIT
+            && plain.all(|it| is_new(it.id) && self.plain_view(&it.name) == Some(it))
+            && views.iter().all(|it| {
+                is_new(it.id)
+                    && self.view(&it.name) == Some(it)
+                    && self.suits(it)
+                    && self.has_sources_of(it)
+            })
+    }
+
+    fn suits(&self, view: &View) -> bool {
+        view.seed == self.seed() && view.lifted.is_empty() && view.is_sound()
     }
 
     /// Whether every stream and view that `view` reads is here, with the columns that it was

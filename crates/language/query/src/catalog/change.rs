@@ -42,6 +42,16 @@ impl CatalogChange {
         }
     }
 
+    /// The materialized views that it adds to `catalog`, if all that it does is add views.
+    pub fn only_added(&self, catalog: &Catalog) -> Option<Vec<Arc<View>>> {
+        let only_adds = self.streams.is_empty()
+            && self.replacements.is_empty()
+            && catalog.replacements.is_empty()
+            && self.views_in(catalog).is_empty()
+            && self.changed_options().all(|id| id > catalog.last_id);
+        only_adds.then(|| self.views.values().flatten().cloned().collect())
+    }
+
     /// The ids of the views whose options it sets or removes.
     pub fn changed_options(&self) -> impl Iterator<Item = u64> {
         self.options.keys().copied()
@@ -77,6 +87,7 @@ impl Catalog {
 
     /// This catalog after `change`, unless that would be unsound or could reuse an id.
     pub fn changed(&self, change: CatalogChange) -> Option<Self> {
+        let (added, plain) = (change.only_added(self), change.plain.clone());
         let replacements = edited(&self.replacements_by_id(), change.replacements);
         let next = Self {
             streams: edited(&self.streams, change.streams),
@@ -88,7 +99,11 @@ impl Catalog {
             last_id: change.last_id,
             seed: self.seed,
         };
-        (next.last_id >= self.last_id && next.is_sound(self)).then_some(next)
+        let is_sound = match added {
+            Some(views) => next.are_sound_additions(self, &views, plain.values().flatten()),
+            None => next.is_sound(self),
+        };
+        (next.last_id >= self.last_id && is_sound).then_some(next)
     }
 
     fn replacements_by_id(&self) -> OrdMap<u64, Replacement> {
