@@ -14,7 +14,7 @@ use crate::copier::Running;
 /// One copier takes a second or more for so many messages.
 const LARGE_BACKLOG: u64 = 500_000;
 const SMALL_BACKLOG: u64 = 5_000;
-const MOST_LANES: usize = 8;
+const MOST_LANES: usize = 16;
 /// A share goes back to one copier once its backlog has been small for this long.
 const CALM: Duration = Duration::from_secs(600);
 

@@ -13,6 +13,8 @@ pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
 const MAX_DECODED_BYTES: usize = 16 << 20;
 const MAX_VALUES: usize = 1 << 18;
+/// So many rejects still fit in one entry.
+const MAX_MESSAGES: usize = 1 << 14;
 /// A table may have to read a row for each.
 const MAX_CHANGES: usize = 8192;
 /// The records of one message are counted in as many bits as fit in a sequence number beside an offset.
@@ -23,7 +25,7 @@ const QUOTED_BYTES: usize = 400;
 const PLAUSIBLE_MILLIS: Range<i64> = 0..253_402_300_800_000;
 
 pub fn most_messages(stream: &Stream) -> usize {
-    let most = MAX_VALUES / stream.columns.len();
+    let most = MAX_MESSAGES.min(MAX_VALUES / stream.columns.len());
     stream
         .table
         .as_ref()
