@@ -15,6 +15,9 @@ pub struct Tuning {
     /// The time between versions. By default it follows the size of the cluster.
     #[arg(long, env = "SKEWPROOF_CUT_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(1..))]
     cut_interval_ms: Option<u64>,
+    /// The time between the versions of views that are not critical, or 0 for every version. By default it follows the load.
+    #[arg(long, env = "SKEWPROOF_STRIDE_MS")]
+    stride_ms: Option<u64>,
     /// The time between checkpoints.
     #[arg(long, env = "SKEWPROOF_CHECKPOINT_INTERVAL_MS", value_parser = clap::value_parser!(u64).range(1..))]
     checkpoint_interval_ms: Option<u64>,
@@ -55,6 +58,7 @@ impl Tuning {
         let default = Policy::default();
         Policy {
             partitioning: self.partitioning.clone().unwrap_or(default.partitioning),
+            stride: self.stride_ms.map(Duration::from_millis),
             cut_interval: self.cut_interval_ms.map(Duration::from_millis),
             checkpoint_interval: self
                 .checkpoint_interval_ms
@@ -84,6 +88,7 @@ impl Tuning {
                 "--partitioning",
                 self.partitioning.as_ref().map(ToString::to_string),
             ),
+            ("--stride-ms", millis(self.stride_ms)),
             ("--cut-interval-ms", millis(self.cut_interval_ms)),
             (
                 "--checkpoint-interval-ms",

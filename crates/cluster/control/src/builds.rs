@@ -65,8 +65,12 @@ impl ControlState {
         purpose: Purpose,
         reason: String,
     ) -> Option<()> {
-        let layout = self.layout.clone();
-        let deployment = layout.views.get(&view)?;
+        let deployment = self
+            .layout
+            .views
+            .get(&view)
+            .filter(|_| self.head_for(view) == self.head());
+        let deployment = &deployment?.clone();
         let (id, born, serving) = (self.next_id(), self.head(), deployment.serving());
         // A view's first build moves no state between nodes, so it is not listed as a migration.
         let is_migration = (serving.filter(|_| !crate::is_kept(view))).is_some_and(|grid| {
@@ -130,6 +134,9 @@ impl ControlState {
     /// Hands over to a grid that has received all `bytes` of its history.
     pub(crate) fn finish_build(&mut self, view: ViewId, bytes: u64) {
         let head = self.head();
+        if self.head_for(view) < head {
+            return;
+        }
         let Some(deployment) = self.edit_layout().views.get_mut(&view) else {
             return;
         };

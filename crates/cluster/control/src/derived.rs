@@ -26,7 +26,9 @@ use serde::{Deserialize, Serialize};
 use skewproof_query::Catalog;
 
 use crate::lifecycle::Event;
-use crate::{ControlState, Cut, Deployment, Grid, HistorySource, Layout, Version, ViewId};
+use crate::{
+    ControlState, Cut, Deployment, Grid, HistorySource, Layout, PinnedFor, Version, ViewId,
+};
 
 /// A dependent that is this many versions behind is interrupted, which bounds the undo records that
 /// its sources keep for it.
@@ -66,7 +68,7 @@ impl Deployment {
     }
 
     /// The version of the snapshot that the running build is waiting for, if there is one.
-    fn awaited_snapshot(&self) -> Option<Version> {
+    pub(crate) fn awaited_snapshot(&self) -> Option<Version> {
         let build = self
             .lifecycle
             .build()
@@ -113,8 +115,7 @@ impl Layout {
 
     /// Whether a critical view depends on `source`.
     pub(crate) fn has_critical_dependent(&self, source: ViewId) -> bool {
-        let critical = self.dependents().filter(|it| it.options.is_critical());
-        (critical.flat_map(|it| self.all_sources(it))).any(|it| it.view.id == source)
+        self.index().under_critical.contains(&source)
     }
 
     /// The views that read other views, each after its sources.
@@ -134,7 +135,7 @@ impl Cut {
                 self.dependents
                     .get(&dependent.view.id)
                     .copied()
-                    .unwrap_or(0),
+                    .unwrap_or(self.other_dependents),
             ),
         )
     }
@@ -144,11 +145,32 @@ impl Cut {
         (self.derived_through(dependent)).is_some_and(|it| it + MAX_DEPENDENT_LAG < self.version)
     }
 
-    /// Adds to the hold what the dependents in `layout` need.
-    pub(crate) fn hold_for_dependents(&mut self, layout: &Layout) {
+    /// Adds to the hold what the dependents in `layout` need. Returns a version that all have applied.
+    pub(crate) fn hold_for_dependents(&mut self, layout: &Layout) -> Version {
+        let (index, others) = (
+            layout.index(),
+            Some(self.other_dependents).filter(|it| *it > 0),
+        );
         let mut views = BTreeMap::<ViewId, Version>::new();
-        for dependent in layout.dependents() {
-            let Some(through) = self.derived_through(dependent) else {
+        let were_prompt = self.hold.stride.prompt.difference(&index.prompt);
+        views.extend(
+            index
+                .read_in_strides
+                .iter()
+                .chain(were_prompt)
+                .filter_map(|view| Some((*view, others?))),
+        );
+        // A view may have become prompt since the leader listed them.
+        for dependent in self
+            .dependents
+            .keys()
+            .chain(&*index.prompt)
+            .filter_map(|id| layout.views.get(id))
+        {
+            let Some(through) = self
+                .derived_through(dependent)
+                .filter(|_| dependent.view.reads_views())
+            else {
                 continue;
             };
             // The dependent keeps its own old grids too, since routers still send rows to them.
@@ -157,12 +179,20 @@ impl Cut {
                 let from = views.entry(view).or_insert(through);
                 *from = through.min(*from);
             }
-            self.hold.pinned.extend(dependent.awaited_snapshot());
         }
+        for dependent in index.awaiting_snapshots.iter().map(|id| &layout.views[id]) {
+            let sources = PinnedFor {
+                views: dependent.view.sources(),
+                all_ordinary: false,
+            };
+            if let Some(version) = dependent.awaited_snapshot() {
+                self.hold.pin(version, Some(&sources), layout);
+            }
+        }
+        let applied = views.values().copied().chain(others).min();
         views.retain(|_, from| *from < self.hold.from);
-        self.hold.views = views;
-        self.hold.pinned.sort_unstable();
-        self.hold.pinned.dedup();
+        (self.hold.views, self.hold.ordinary_from) = (views, others);
+        applied.unwrap_or(self.version)
     }
 }
 

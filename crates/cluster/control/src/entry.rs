@@ -217,8 +217,14 @@ pub struct Cut {
     /// The views that set the cluster's pace have applied this version. A view that has been left
     /// behind has an applied version of its own.
     pub applied: Version,
-    /// For each view that reads other views, the version that all its cells have applied.
+    /// How many versions up to the frontier some worker may lack the late rows of.
+    #[serde(default)]
+    pub undelivered: u64,
+    /// For views that read other views, the version that all their cells have applied.
     pub dependents: BTreeMap<ViewId, Version>,
+    /// If it is not zero, a full version that all such views which are not listed have applied.
+    #[serde(default)]
+    pub other_dependents: Version,
     /// The versions that workers and routers must keep readable.
     pub hold: Hold,
     /// Set if cells and partitions are to be saved as of this version.
@@ -296,9 +302,61 @@ pub struct Hold {
     /// The [era](crate::Eras) of each table that has a version column. Like the time, this is filled
     /// in when a cut is applied.
     pub eras: BTreeMap<ViewId, i64>,
+    /// If it is set, the views that are not prompt are held from this version at the latest.
+    #[serde(default)]
+    pub ordinary_from: Option<Version>,
+    /// The pinned versions that only some views need.
+    #[serde(default)]
+    pub pinned_for: BTreeMap<Version, PinnedFor>,
+    /// Which views take the cut's version.
+    #[serde(default)]
+    pub stride: Arc<crate::Stride>,
+}
+
+/// The views for which a version is pinned.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct PinnedFor {
+    /// These deployments.
+    pub views: std::collections::BTreeSet<ViewId>,
+    /// Whether it is also for all that are not urgent, since too many of those would be listed.
+    pub all_ordinary: bool,
+}
+
+impl PinnedFor {
+    /// Every frame repeats the list, so it names at most this many views that are not urgent.
+    const MAX_LISTED: usize = 16;
+
+    /// Adds the views of `more`.
+    pub fn add(&mut self, more: &Self, layout: &crate::Layout) {
+        self.views.extend(&more.views);
+        self.all_ordinary |= more.all_ordinary || self.views.len() > Self::MAX_LISTED;
+        if self.all_ordinary {
+            (self.views).retain(|id| layout.views.get(id).is_some_and(|it| layout.is_urgent(it)));
+        }
+    }
 }
 
 impl Hold {
+    /// Pins `version` for some more views, or for all.
+    pub fn pin(&mut self, version: Version, views: Option<&PinnedFor>, layout: &crate::Layout) {
+        if let Err(place) = self.pinned.binary_search(&version) {
+            self.pinned.insert(place, version);
+            self.pinned_for.insert(version, PinnedFor::default());
+        }
+        match (self.pinned_for.get_mut(&version), views) {
+            (Some(known), Some(more)) => known.add(more, layout),
+            _ => drop(self.pinned_for.remove(&version)),
+        }
+    }
+
+    /// The versions that are pinned for `view`, ascending.
+    pub fn pins_of(&self, view: ViewId, is_urgent: bool) -> impl Iterator<Item = Version> {
+        let is_for_it =
+            move |it: &PinnedFor| (it.all_ordinary && !is_urgent) || it.views.contains(&view);
+        (self.pinned.iter().copied())
+            .filter(move |pin| self.pinned_for.get(pin).is_none_or(is_for_it))
+    }
+
     /// The era of this version's records, if `view` is a table's.
     pub fn era_of(&self, view: ViewId) -> i64 {
         let era = self.eras.get(&view).copied();
@@ -307,7 +365,12 @@ impl Hold {
 
     /// The version from which all of `view`'s are held.
     pub fn start_for(&self, view: ViewId) -> Version {
-        self.views.get(&view).copied().unwrap_or(self.from)
+        let own = self.views.get(&view).copied().unwrap_or(self.from);
+        own.min(
+            self.ordinary_from
+                .filter(|_| !self.stride.frames(view))
+                .unwrap_or(own),
+        )
     }
 
     /// Whether `version` must stay readable.

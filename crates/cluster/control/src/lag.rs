@@ -105,7 +105,7 @@ impl Layout {
     /// Whether `view` may be suspended to spare the others. That is pointless if it is being read
     /// and there are no others.
     pub fn may_suspend(&self, view: &Deployment) -> bool {
-        let is_other = |it: &Deployment| it.view.id != view.view.id && !it.is_stopped();
+        let is_running = !is_kept(view.view.id) && !view.is_stopped();
         // A shared view may be slow for rows that none of its views selects.
         let is_shared = !view.view.lifted.is_empty();
         !view.is_never_suspended()
@@ -113,7 +113,7 @@ impl Layout {
             && (is_shared
                 || view.gives_way()
                 || view.serving().is_none()
-                || self.named().any(is_other))
+                || self.index().running > usize::from(is_running))
     }
 
     /// Whether `view` is critical, or is read by a view that is.
@@ -123,12 +123,12 @@ impl Layout {
 
     /// Whether any view is critical.
     pub fn has_critical(&self) -> bool {
-        self.views.values().any(|it| it.options.is_critical())
+        self.index().has_critical
     }
 
     /// Whether routers do `view`'s work before that of others, or have no other view's to do.
     pub fn is_favoured(&self, view: &Deployment) -> bool {
-        view.is_never_suspended() || (!is_kept(view.view.id) && self.named().count() == 1)
+        view.is_never_suspended() || (!is_kept(view.view.id) && self.index().named == 1)
     }
 
     /// The views that are not suspended and that depend on `stream`, even through other views.

@@ -35,6 +35,9 @@ pub struct Layout {
     pub assignment: Vec<Option<Node>>,
     /// Every view, with its cells.
     pub views: BTreeMap<ViewId, Deployment>,
+    /// What has been worked out from the views. It must be reset if they are changed in place.
+    #[serde(skip)]
+    pub indexed: crate::layout_index::Indexed,
 }
 
 /// A worker that has been admitted to the cluster.

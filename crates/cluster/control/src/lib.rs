@@ -35,6 +35,7 @@ mod inheritance;
 mod kept;
 mod lag;
 mod layout;
+mod layout_index;
 mod lifecycle;
 mod logged_filters;
 mod needs;
@@ -51,6 +52,7 @@ mod sharing;
 mod snapshots;
 mod soundness;
 mod state;
+mod strides;
 mod time;
 pub mod timing;
 mod turns;
@@ -64,7 +66,9 @@ pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Extent, Saved, Subject, V
 pub use checkpoints::{CheckpointChange, Doubt};
 pub use definitions::{Definition, Definitions, OUTDATED};
 pub use derived::DerivedRows;
-pub use entry::{Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, Position};
+pub use entry::{
+    Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
+};
 pub use eras::Eras;
 pub use format::{Format, STORED, StoredFormat, Unreadable};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
@@ -87,6 +91,7 @@ pub use rewind::GAP_REASON;
 pub use sharing::{Family, Instance, NewInstance, Provider, SharingChange};
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
+pub use strides::{Stride, Takers};
 pub use time::{Jump, Time, TimeChange};
 pub use turns::Turn;
 pub use widening::{EmptyPartition, Widening};

@@ -42,6 +42,11 @@ fn denied(what: impl std::fmt::Display) -> SqlError {
 }
 
 impl Owners {
+    /// Whether every view is an administrator's.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// The owner of the view with this id, unless an administrator created it.
     pub fn of(&self, view: ViewId) -> Option<&Owner> {
         self.0.get(&view)

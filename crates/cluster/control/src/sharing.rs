@@ -16,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Selection, Template, Value, View, ViewOptions};
 
-use crate::{ControlState, Deployment, Layout, Subject, Version, ViewId};
+use crate::{ControlState, Cut, Deployment, Layout, Subject, Version, ViewId};
 
 /// The views that have a template, by their ids.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -247,7 +247,7 @@ impl ControlState {
         };
         let changed = self.sharing.0.iter().filter_map(|(&view, instance)| {
             let is_read = |from, until| until > cut.settled() || cut.hold.any_within(from, until);
-            Some((view, instance.advanced(view, self, cut.version, is_read)?))
+            Some((view, instance.advanced(view, self, &cut, is_read)?))
         });
         let changed: Vec<_> = changed.collect();
         if !changed.is_empty() {
@@ -294,18 +294,19 @@ impl ControlState {
 }
 
 impl Instance {
-    /// What it becomes at `version`, unless it stays the same. `is_read` says whether any version
+    /// What it becomes at `cut`, unless it stays the same. `is_read` says whether any version
     /// between two may still be read.
     fn advanced(
         &self,
         view: ViewId,
         state: &ControlState,
-        version: Version,
+        cut: &Cut,
         is_read: impl Fn(Version, Version) -> bool,
     ) -> Option<Self> {
         if self.providers.len() == 1 && self.provider() == Some(view) && self.wanted == view {
             return None;
         }
+        let version = cut.version;
         let deployment = |id| state.layout.views.get(&id);
         // No other provider could be built, so readers wait until this one is back.
         let is_only_record = |id| {
@@ -338,7 +339,9 @@ impl Instance {
             .take_while(|it| is_spent(it))
             .count();
         let is_useless = !can_answer(provider) && !is_only_record(provider);
-        let is_due = provider != self.wanted && (can_answer(self.wanted) || is_useless);
+        let is_due = cut.hold.stride.is_full()
+            && provider != self.wanted
+            && (can_answer(self.wanted) || is_useless);
         (spent > 0 || is_due).then(|| {
             let mut next = self.clone();
             next.providers.drain(..spent);

@@ -49,6 +49,7 @@ impl Cut {
         self.version.checked_sub(1) == Some(earlier.version)
             && self.frontier >= earlier.frontier
             && self.applied >= earlier.applied
+            && self.delivered() >= earlier.delivered()
             && self.positions.len() == earlier.positions.len()
             && positions.all(|(new, old)| new == old || new.offset > old.offset)
     }

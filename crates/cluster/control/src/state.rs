@@ -106,8 +106,11 @@ pub struct ControlState {
     pub(crate) replacing: Replacing,
     /// Which nodes do what.
     pub layout: Arc<Layout>,
-    /// Consecutive cuts, from the settled one to the newest.
+    /// Consecutive cuts, from a full version that is settled and delivered to the newest.
     pub cuts: VecDeque<Arc<Cut>>,
+    /// The strides of the versions that some dependent has yet to apply.
+    #[serde(default)]
+    pub(crate) strides: VecDeque<(Version, Arc<crate::Stride>)>,
     /// The cut at which a checkpoint is being taken, and the layout at that cut.
     pub checkpoint_attempt: Option<(Arc<Cut>, Arc<Layout>)>,
     /// The completed checkpoints that are still kept.
@@ -256,9 +259,16 @@ impl ControlState {
             {
                 return None;
             }
+            // A cut may give up what a shared view has left to its views.
+            if matches!(change, Change::Cut(_)) && next.layout.epoch != self.layout.epoch {
+                next.change_providers();
+            }
             next.change(change);
         }
-        next.review_dependents();
+        if next.last_full() > self.head() || next.layout.epoch != self.layout.epoch {
+            next.change_providers();
+            next.review_dependents();
+        }
         next.is_sound(self).then_some(next)
     }
 
@@ -426,7 +436,6 @@ impl ControlState {
             Change::Witnesses(names) => self.witnesses = Arc::new(names),
             Change::Time(change) => self.change_time(change),
         }
-        self.change_providers();
     }
 
     fn evict(&mut self, worker: WorkerId) {
@@ -444,14 +453,20 @@ impl ControlState {
         cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);
         self.advance_origin(&cut);
-        cut.hold_for_dependents(&self.layout);
+        self.extend_stride(&mut cut);
+        let derived = cut.hold_for_dependents(&self.layout).min(self.last_full());
+        while self.strides.pop_front_if(|it| it.0 <= derived).is_some() {}
         // A cell that is behind may still have to be saved.
         let saving = self.checkpoint_attempt.as_ref().map(|(cut, _)| cut.version);
         let spent = |view: &Deployment, grid: &Grid| {
             view.is_spent(grid, cut.settled(), &cut.hold)
                 && saving.is_none_or(|version| !(grid.from..=grid.until).contains(&version))
         };
-        let views = self.layout.views.values();
+        let views = self
+            .layout
+            .views
+            .values()
+            .take_while(|_| cut.hold.stride.is_full());
         let grids = views.flat_map(|view| view.grids.iter().filter(|grid| spent(view, grid)));
         let spent = BTreeSet::from_iter(grids.map(|grid| grid.id));
         if !spent.is_empty() {
@@ -463,7 +478,7 @@ impl ControlState {
             Arc::make_mut(&mut self.holds)
                 .retain(|_, hold| hold.from.abs_diff(cut.version) < HOLD_LIFETIME);
         }
-        self.cuts.retain(|earlier| earlier.version >= cut.settled());
+        self.forget_cuts(&cut);
         let cut = Arc::new(cut);
         if cut.checkpoint_attempt.is_some() {
             self.checkpoint_attempt = Some((cut.clone(), self.layout.clone()));
@@ -477,6 +492,7 @@ impl ControlState {
     pub(crate) fn edit_layout(&mut self) -> &mut Layout {
         let layout = Arc::make_mut(&mut self.layout);
         layout.epoch += 1;
+        layout.indexed = Default::default();
         layout
     }
 

@@ -94,6 +94,14 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(200);
 /// A view that keeps up with the views it reads seems about this far behind, since heartbeats bring
 /// the news. Beyond that, versions are cut less often, and least often at twice as far.
 pub const USUAL_DEPENDENT_LAG: Duration = Duration::from_millis(200);
+/// How often the leader fits the length of strides to the load.
+pub const STRIDE_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+/// A shorter stride would save too little.
+pub const SHORTEST_STRIDE: Duration = Duration::from_millis(40);
+/// A stride, its routing and its applying should fit in two seconds.
+pub const LONGEST_STRIDE: Duration = Duration::from_millis(640);
+/// A router defers the views that it has not come to this long after their stride ended.
+pub const LATE_ROWS_DUE_AFTER: Duration = Duration::from_secs(2);
 
 // Building and moving cells
 

@@ -198,7 +198,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
 /// Ends the running attempt, once every part of it has been saved or has failed.
 fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<CheckpointChange> {
     let (cut, layout) =
-        (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.frontier())?;
+        (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.delivered())?;
     let reports = liveness.all().flat_map(|(_, heard)| &heard.report.saved);
     let reports: BTreeMap<_, _> = (reports.filter(|saved| saved.version == cut.version))
         .map(|saved| (saved.part, saved))

@@ -51,6 +51,8 @@ pub struct Review<'a> {
     pub workers: usize,
     /// Each controller adds the cells that it places, so that the next one sees them.
     pub loads: CellCounts,
+    /// Set by a controller that can go on only once the newest version is full.
+    pub awaits_full: bool,
 }
 
 pub struct ViewController {
@@ -230,6 +232,7 @@ impl ViewController {
             self.width = Width::default();
             return workers;
         }
+        self.width.note_views(&review.state.layout);
         workers.min(limit(&mut self.width))
     }
 
@@ -382,13 +385,11 @@ impl ViewController {
     /// The changes that end `build`, if it has succeeded or cannot, or that let it go on.
     fn end_build(
         &mut self,
-        review: &Review<'_>,
+        review: &mut Review<'_>,
         deployment: &Deployment,
         build: &Build,
     ) -> Option<Vec<Change>> {
-        let Review {
-            state, liveness, ..
-        } = review;
+        let (state, liveness) = (review.state, review.liveness);
         let mut ending = builds::conclude(state, liveness, &review.suspects, deployment, build);
         if ending.is_empty()
             && let Some(reader) = builds::reader_to_replace(state, liveness, &review.loads, build)
@@ -396,6 +397,14 @@ impl ViewController {
             ending.push(self.abort(&format!("{} cannot read the checkpoint store", reader.name)));
         }
         match ending.last()? {
+            // Its readers would otherwise have all the old cells' rows retracted, and the new ones' added.
+            Change::FinishBuild { .. }
+                if state.last_full() < state.head()
+                    && state.layout.is_read_in_strides(self.view) =>
+            {
+                review.awaits_full = true;
+                return Some(Vec::new());
+            }
             Change::FinishBuild { .. } => {
                 self.retry_pause = Duration::ZERO;
                 if deployment.serving().is_some() {

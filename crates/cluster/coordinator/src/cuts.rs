@@ -11,11 +11,11 @@
 //! stale, but that only makes the first two lag. A hold never regains a version that an earlier cut
 //! released, because cells may already have discarded it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skewproof_control::{
-    ControlState, Cut, Deployment, Grid, Hold, Layout, Position, Version, ViewId, timing,
+    ControlState, Cut, Deployment, Grid, Hold, Layout, Position, Takers, Version, is_kept, timing,
 };
 
 use crate::liveness::Liveness;
@@ -32,6 +32,11 @@ const HOLD_SLACK: Version = 16;
 /// A gateway that is more than this many versions behind the frontier holds only the versions that
 /// it has pinned.
 const MAX_HOLD: Version = 256;
+/// Of more dependents than this, a cut lists about one in so many.
+const MAX_ALWAYS_LISTED: usize = 3;
+const LISTED_DIVISOR: usize = 20;
+/// It also lists all that are more than this many versions behind.
+const MAX_UNLISTED_LAG: Version = 128;
 /// The default time between versions is this for each message that the routers send in one.
 const TIME_FOR_A_MESSAGE: Duration = Duration::from_micros(35);
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
@@ -42,14 +47,14 @@ const MAX_STRETCH: u32 = 3;
 /// so large clusters cut less often. Only the first few routers are counted, because further ones
 /// bring their own cores.
 ///
-/// A view that reads others adds messages to every version, however few rows that has. If routers
-/// cannot send them all between two cuts, smaller versions do not help, and the view falls ever
-/// further behind. So those messages count too, once such a view starts to fall behind.
+/// A view that reads others adds messages to every version in which they may change. If routers cannot
+/// send them all between two cuts, smaller versions do not help, and the view falls ever further behind.
+/// So the messages of those that take every version count too, once such a view starts to fall behind.
 pub fn default_interval(state: &ControlState) -> Duration {
     let (layout, routers) = (&state.layout, state.layout.routers().min(4));
     let (mut derived_messages, mut versions_behind) = (0, 0);
     // A kept view that falls behind is given up instead.
-    for dependent in layout.named().filter(|it| it.view.reads_views()) {
+    for dependent in framed(state).filter(|it| !is_kept(it.view.id) && it.view.reads_views()) {
         let through = state.derived_through(dependent.view.id);
         if let Some((through, grid)) = through.zip(dependent.serving()) {
             let sources = dependent.view.sources().into_iter();
@@ -61,6 +66,15 @@ pub fn default_interval(state: &ControlState) -> Duration {
     }
     let frames = routers * layout.workers.len();
     interval_for(frames, derived_messages, versions_behind)
+}
+
+/// The views that the newest version's frames are for.
+fn framed(state: &ControlState) -> impl Iterator<Item = &Deployment> {
+    state
+        .cuts
+        .back()
+        .into_iter()
+        .flat_map(|cut| state.layout.framed(&cut.hold.stride))
 }
 
 /// The time between versions that each take this many frames of logged input and this many messages
@@ -90,12 +104,8 @@ pub fn interval(
         .iter()
         .zip(&last.positions)
         .any(|(new, old)| new.offset > old.offset);
-    let mut grids = state
-        .layout
-        .views
-        .values()
-        .filter_map(|view| view.serving());
-    let awaited = grids.any(|grid| grid.from > last.version);
+    let mut grids = framed(state).filter_map(|view| view.serving());
+    let awaited = !last.hold.stride.is_full() || grids.any(|grid| grid.from > last.version);
     let would_help = would_return_credit(state, liveness, last) || would_end_drain(state, last);
     if has_input || awaited || would_help {
         busy
@@ -139,10 +149,11 @@ fn applied(layout: &Layout, liveness: &Liveness) -> Option<Version> {
     }
     let (mut holders, mut of_holders, mut of_all) = (BTreeSet::new(), None, None);
     for grid in layout.views.values().flat_map(Deployment::all_grids) {
-        if holders.len() < layout.workers.len() {
-            let copies = grid.copies().map(|(_, copy)| copy.worker);
-            holders.extend(copies.filter(|id| layout.workers.contains_key(id)));
+        if holders.len() == layout.workers.len() {
+            break;
         }
+        let copies = grid.copies().map(|(_, copy)| copy.worker);
+        holders.extend(copies.filter(|id| layout.workers.contains_key(id)));
     }
     for (id, member) in layout.workers.iter().filter(|(id, _)| !silent.contains(id)) {
         let applied = liveness.applied(*id, member);
@@ -170,6 +181,14 @@ pub fn next(state: &ControlState, liveness: &Liveness, reported: &[Position]) ->
         .map_or(last.version, |it| it.clamp(last.applied, last.version));
     let further =
         |(new, old): (&Position, &Position)| if new.offset > old.offset { *new } else { *old };
+    let reports = state
+        .layout
+        .workers
+        .iter()
+        .map(|(id, member)| liveness.delivered(*id, member));
+    let delivered = reports
+        .min()
+        .map_or(frontier, |it| it.clamp(last.delivered(), frontier));
     let has_room = last.version - applied < MAX_VERSIONS_IN_FLIGHT
         && last.version - frontier < MAX_VERSIONS_UNRECEIVED;
     has_room.then(|| Cut {
@@ -177,27 +196,69 @@ pub fn next(state: &ControlState, liveness: &Liveness, reported: &[Position]) ->
         positions: reported.iter().zip(&last.positions).map(further).collect(),
         frontier,
         applied,
-        dependents: dependents(&state.layout, liveness, last),
+        undelivered: frontier - delivered,
         hold: hold(state, &last.hold, liveness, frontier.min(applied)),
         ..Cut::default()
     })
 }
 
-/// For each view that reads other views, the version that all its cells are known to have applied.
-fn dependents(layout: &Layout, liveness: &Liveness, last: &Cut) -> BTreeMap<ViewId, Version> {
+/// Says in `cut` which version all the cells of each view that reads other views are known to have
+/// applied. Of very many, it lists only the prompt ones and those that are behind the rest.
+pub fn add_dependents(cut: &mut Cut, state: &ControlState, liveness: &Liveness) {
+    let (Some(last), layout) = (state.cuts.back(), &state.layout) else {
+        return;
+    };
+    let known = |view| {
+        last.dependents
+            .get(&view)
+            .copied()
+            .unwrap_or(last.other_dependents)
+    };
     let applied = |dependent: &Deployment| {
         let view = dependent.view.id;
-        let grids = dependent.all_grids().filter(|grid| !grid.is_interrupted());
-        let workers = grids.flat_map(|grid| grid.copies().map(|(_, cell)| cell.worker));
+        let grids = || dependent.all_grids().filter(|grid| !grid.is_interrupted());
+        let workers = grids().flat_map(|grid| grid.copies().map(|(_, cell)| cell.worker));
         let members = workers.filter_map(|id| Some((id, layout.workers.get(&id)?)));
         let applied = members.map(|(id, member)| liveness.reported_in(view, id, member));
-        let known = last.dependents.get(&view).copied().unwrap_or(0);
+        // A grid that it has yet to get will be born no earlier than now.
+        let born = grids()
+            .map(|grid| grid.born)
+            .min()
+            .unwrap_or(state.last_full());
         (
             view,
-            applied.min().unwrap_or(0).min(last.version).max(known),
+            applied
+                .min()
+                .unwrap_or(0)
+                .min(state.head_for(view))
+                .max(known(view))
+                .max(born),
         )
     };
-    layout.dependents().map(applied).collect()
+    (cut.dependents, cut.other_dependents) = (last.dependents.clone(), last.other_dependents);
+    if !cut.hold.stride.is_full() && cut.other_dependents > 0 {
+        let framed = framed(state).filter(|it| it.view.reads_views());
+        return cut.dependents.extend(framed.map(applied));
+    }
+    let all = Vec::from_iter(layout.dependents().map(applied));
+    let striders = all.iter().filter(|(view, _)| !layout.is_prompt(*view));
+    let mut versions = Vec::from_iter(striders.map(|(_, version)| *version));
+    if versions.len() > MAX_ALWAYS_LISTED && cut.hold.stride.takers != Takers::All {
+        versions.retain(|version| version + MAX_UNLISTED_LAG >= cut.version);
+        versions.push(state.last_full());
+        let place = versions.len() / LISTED_DIVISOR;
+        let usual = *versions.select_nth_unstable(place).1;
+        if usual > cut.other_dependents && state.is_full(usual) {
+            cut.other_dependents = usual;
+        }
+    } else {
+        cut.other_dependents = 0;
+    }
+    let others = cut.other_dependents;
+    let is_listed = |&(view, version): &_| {
+        others == 0 || version < others || known(view) > others || layout.is_prompt(view)
+    };
+    cut.dependents = all.into_iter().filter(is_listed).collect();
 }
 
 /// The versions that gateways want held, leaving out any that an earlier cut has already released, and
@@ -220,16 +281,18 @@ fn hold(state: &ControlState, last: &Hold, liveness: &Liveness, frontier: Versio
         .max(last.from);
     let reported = liveness.all().map(|(_, heard)| heard.report.too_old);
     let too_old = (reported.fold(last.too_old, Version::max)).min(from.saturating_sub(1));
-    let pinned = wanted.iter().flat_map(|hold| &hold.pinned).copied();
-    let pinned: BTreeSet<_> = pinned
-        .filter(|pin| (too_old + 1..from).contains(pin) && last.contains(*pin))
-        .collect();
-    Hold {
+    let mut hold = Hold {
         from,
-        pinned: pinned.into_iter().collect(),
         too_old,
         ..Hold::default()
+    };
+    for wanted in wanted {
+        let is_held = |pin: &&Version| (too_old + 1..from).contains(pin) && last.contains(**pin);
+        for pin in wanted.pinned.iter().filter(is_held) {
+            hold.pin(*pin, wanted.pinned_for.get(pin), &state.layout);
+        }
     }
+    hold
 }
 
 #[cfg(test)]

@@ -8,12 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Decision, Entry, Node, Position, Role, Subject, timing,
+    Change, ControlState, Decision, Entry, Node, Position, Role, Subject, Takers, timing,
 };
 
 use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
+use crate::striding::Striding;
 use crate::views::Views;
 use crate::{Policy, checkpoints, cuts, endings, histories, jumps, membership, room, witnesses};
 
@@ -28,6 +29,7 @@ pub struct Decider {
     /// The furthest that any router has read each input partition.
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
+    pub striding: Striding,
     lag: LagMonitor,
     activation: crate::activation::Activation,
     last: LastEvents,
@@ -39,6 +41,8 @@ pub struct Decider {
 #[derive(Default)]
 struct LastEvents {
     review: Duration,
+    /// The newest full version at that time.
+    reviewed: skewproof_control::Version,
     cut: Duration,
     /// A claim or a decision took effect.
     decision: Duration,
@@ -61,6 +65,7 @@ impl Decider {
             clocks_behind_for: None,
             positions: vec![Position::default(); input_partitions as usize],
             schedule: checkpoints::CheckpointSchedule::default(),
+            striding: Striding::default(),
             lag: LagMonitor::default(),
             activation: Default::default(),
             last: LastEvents::default(),
@@ -137,9 +142,14 @@ impl Decider {
         if self.state.mark.offset == 0 || self.state.halted.is_some() {
             return None;
         }
-        let review = now >= self.last.review + timing::REVIEW_INTERVAL;
+        // Most views can start and end builds only before the next stride begins.
+        let has_stride_ended = (self.state.cuts.back()).is_some_and(|cut| {
+            cut.hold.stride.takers == Takers::OthersLate && cut.version > self.last.reviewed
+        });
+        let review = has_stride_ended || now >= self.last.review + timing::REVIEW_INTERVAL;
         if review {
-            self.last.review = now;
+            (self.last.review, self.last.reviewed) = (now, self.state.last_full());
+            self.striding.review(&self.state, &self.liveness);
             self.liveness.review(&self.state);
             if !self.state.layout.workers.is_empty()
                 || self.liveness.available(Role::Worker).next().is_none()
@@ -168,6 +178,7 @@ impl Decider {
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
             let interval = self.policy.checkpoint_interval;
+            cut.hold.stride = Arc::new(self.striding.next(&self.state, &self.policy, now));
             if changes.is_empty() {
                 changes.extend(jumps::fall(
                     &self.state,
@@ -179,10 +190,12 @@ impl Decider {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
             self.last.cut = now;
+            cuts::add_dependents(&mut cut, &self.state, &self.liveness);
             changes.extend(self.lag.outrun_again(&self.state, &cut));
             let endings = endings::changes(&self.state, cut.version);
+            let is_full = cut.hold.stride.is_full();
             changes.push(Change::Cut(cut));
-            changes.extend(endings);
+            changes.extend(endings.take_while(|_| is_full));
         }
         // A leader that hears no router stays quiet, so that a better connected one can take over.
         let show_life =
@@ -299,10 +312,11 @@ impl Decider {
             since_change: self.liveness.now - self.last.membership_change,
             since_admission: self.liveness.now - self.last.admission,
         };
-        changes.extend(
+        let (of_views, awaits_full) =
             self.views
-                .changes(&self.state, &self.liveness, &self.policy, stability),
-        );
+                .changes(&self.state, &self.liveness, &self.policy, stability);
+        changes.extend(of_views);
+        self.striding.is_awaited |= awaits_full;
         let (state, liveness) = (&self.state, &self.liveness);
         let remedy = |view, full: &str| self.views.remedy(view, &state.layout, liveness, full);
         changes.extend(self.lag.changes(state, liveness, &self.policy, remedy));

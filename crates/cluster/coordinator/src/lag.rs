@@ -119,7 +119,10 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             sum.setback = sum.setback.or(work.setback.map(|it| (it, name)));
         }
     }
-    for (view, sum) in all.values_mut() {
+    let are_some_full = liveness
+        .all()
+        .any(|(_, heard)| old_versions::is_full(&heard.report));
+    for (view, sum) in all.values_mut().filter(|_| are_some_full) {
         sum.setback = (sum.setback).or_else(|| old_versions::setback(state, liveness, view));
     }
     (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
@@ -414,6 +417,9 @@ fn is_limited(state: &ControlState, view: &Deployment) -> bool {
 /// deployment. A shared view's size is divided among its views. If that is most of what a user holds,
 /// and they are all that user's, it goes. Its views are then built apart, and charged only for the rows that they select.
 fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change> {
+    if state.owners.is_empty() {
+        return Vec::new();
+    }
     let provider = |view| state.provider(view).map(|it| it.view.id);
     // A replacement is charged in place of the view that it replaces.
     let replacements = state.catalog.replacements().iter();

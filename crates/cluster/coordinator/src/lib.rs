@@ -50,6 +50,7 @@ mod space;
 mod starvation;
 mod store_access;
 mod stored;
+mod striding;
 mod stuck_sharing;
 mod survivors;
 mod suspects;
@@ -91,6 +92,8 @@ pub struct Policy {
     pub partitioning: Partitioning,
     /// The time between versions while input flows; by default it follows the cluster's size.
     pub cut_interval: Option<Duration>,
+    /// The time between the versions that every view takes; by default it follows the load.
+    pub stride: Option<Duration>,
     /// The time from the end of one checkpoint to the start of the next.
     pub checkpoint_interval: Duration,
     /// Whether checkpoints are as safe as the log, so that input which they cover may be trimmed.
@@ -120,6 +123,7 @@ impl Default for Policy {
             input_partitions: None,
             partitioning: Partitioning::SkewAware,
             cut_interval: None,
+            stride: None,
             checkpoint_interval: Duration::from_secs(10),
             durable_checkpoints: true,
             private_checkpoints: false,
@@ -281,7 +285,8 @@ impl Coordinator {
     fn handle(&mut self, incoming: Incoming) -> bool {
         let decider = &mut self.decider;
         match incoming {
-            Incoming::Notice(_, Notice::Positions(positions, views)) => {
+            Incoming::Notice(_, Notice::Positions(positions, last_records, views)) => {
+                decider.striding.note(&last_records);
                 for (view, traffic) in &views {
                     decider.views.observe(*view, decider.liveness.now, traffic);
                 }

@@ -348,26 +348,38 @@ impl Liveness {
         report.map_or(0, |report| report.version).max(member.joined)
     }
 
+    /// The same for its late rows.
+    pub fn delivered(&self, id: WorkerId, member: &Member) -> Version {
+        let awaited = self
+            .report_as(id, member)
+            .and_then(|report| report.awaits_late);
+        awaited.map_or_else(|| self.received(id, member), |it| it.saturating_sub(1))
+    }
+
+    fn work_on(
+        &self,
+        view: ViewId,
+        id: WorkerId,
+        member: &Member,
+    ) -> Option<&skewproof_net::ViewWork> {
+        let all = &self.report_as(id, member)?.views;
+        all.get(all.binary_search_by_key(&view, |work| work.view).ok()?)
+    }
+
     /// The last version that a member is known to have applied in `view`, or a slightly earlier one.
     pub fn applied_in(&self, view: ViewId, id: WorkerId, member: &Member) -> Version {
-        let mut views = self
-            .report_as(id, member)
-            .into_iter()
-            .flat_map(|it| &it.views);
         // The figures for each view are older than the worker's own, so they count only when the
         // view has stopped setting the pace.
-        let late = views.find(|it| it.view == view && it.waited > timing::LEFT_BEHIND_AFTER);
+        let late = self
+            .work_on(view, id, member)
+            .filter(|it| it.waited > timing::LEFT_BEHIND_AFTER);
         late.map_or_else(|| self.applied(id, member), |work| work.version)
     }
 
     /// The last version that a member has itself reported as applied in `view`. This may be older
     /// than an estimate from its other figures, but is never too high.
     pub fn reported_in(&self, view: ViewId, id: WorkerId, member: &Member) -> Version {
-        let mut work = self
-            .report_as(id, member)
-            .into_iter()
-            .flat_map(|it| &it.views);
-        work.find(|it| it.view == view).map_or(0, |it| it.version)
+        self.work_on(view, id, member).map_or(0, |it| it.version)
     }
 
     /// The last version that a member is known to have applied, in the views that set the pace.

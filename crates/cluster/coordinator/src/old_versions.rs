@@ -45,16 +45,26 @@ pub fn setback<'a>(
     })
 }
 
-/// The undo records of some of a worker's views, if they are many and it is full. The second copy that
-/// a migration makes does not make it so.
-fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) -> Option<u64> {
+/// What a worker holds, without the second copy that a migration makes.
+fn held_bytes(report: &NodeReport) -> u64 {
     let sizes = report
         .views
         .iter()
         .flat_map(|it| [it.limited_bytes, it.undo_bytes]);
-    let all = sizes.fold(0, u64::saturating_add);
-    let is_full = report.is_short_of_memory || report.memory_limit.is_some_and(|it| all >= it);
-    let counted = report.views.iter().filter(|it| is_full && is_counted(it));
+    sizes.fold(0, u64::saturating_add)
+}
+
+pub fn is_full(report: &NodeReport) -> bool {
+    report.is_short_of_memory
+        || report
+            .memory_limit
+            .is_some_and(|it| held_bytes(report) >= it)
+}
+
+/// The undo records of some of a worker's views, if they are many and it is full.
+fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) -> Option<u64> {
+    let all = is_full(report).then(|| held_bytes(report))?;
+    let counted = report.views.iter().filter(|it| is_counted(it));
     let bytes = counted.map(|it| it.undo_bytes).fold(0, u64::saturating_add);
     let divisor = SHARE_DIVISOR.max(2 * report.views.len() as u64);
     (bytes > all / divisor).then_some(bytes)

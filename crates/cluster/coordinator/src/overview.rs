@@ -4,11 +4,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_control::{Blob, ControlState, Node, Role, Subject, is_kept};
 use skewproof_log::Damage;
-use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, WorkerStatus};
+use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, ViewWork, WorkerStatus};
 
 use crate::Policy;
 use crate::liveness::Liveness;
 use crate::views::Views;
+
+const ALWAYS_LISTED_VIEWS: usize = 128;
 
 pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: &Policy) -> Status {
     let mut status = Status {
@@ -62,24 +64,27 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 false => heard.report.streams.clone(),
             },
         });
-        status.workers.extend(
-            heard
-                .report
-                .views
-                .iter()
-                .filter(|work| !dead && !is_kept(work.view))
-                .filter_map(|work| {
-                    Some(WorkerStatus {
-                        worker: node.name.to_string(),
-                        view: state.layout.views.get(&work.view)?.view.name.clone(),
-                        records_received: work.records,
-                        bytes_received: work.bytes,
-                        busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
-                        state_bytes: work.state_bytes,
-                        cells: work.cells,
-                    })
-                }),
-        );
+        // Of very many views, a worker has rows only for those that it has worked for.
+        let listed = state
+            .layout
+            .views
+            .keys()
+            .take(ALWAYS_LISTED_VIEWS)
+            .filter(|_| node.role == Role::Worker);
+        let mut all = BTreeMap::from_iter(listed.map(|view| (*view, ViewWork::default())));
+        all.extend(heard.report.views.iter().map(|work| (work.view, *work)));
+        let all = all.into_iter().filter(|(view, _)| !dead && !is_kept(*view));
+        status.workers.extend(all.filter_map(|(view, work)| {
+            Some(WorkerStatus {
+                worker: node.name.to_string(),
+                view: state.layout.views.get(&view)?.view.name.clone(),
+                records_received: work.records,
+                bytes_received: work.bytes,
+                busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
+                state_bytes: work.state_bytes,
+                cells: work.cells,
+            })
+        }));
     }
     status
 }

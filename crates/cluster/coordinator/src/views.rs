@@ -47,14 +47,15 @@ impl Views {
         }
     }
 
-    /// What to log next for each view. `state` must hold the layout last adopted.
+    /// What to log next for each view that takes the newest version, and whether one waits for a full version.
+    /// `state` must hold the layout last adopted.
     pub fn changes(
         &mut self,
         state: &ControlState,
         liveness: &Liveness,
         policy: &Policy,
         stability: Stability,
-    ) -> Vec<Change> {
+    ) -> (Vec<Change>, bool) {
         let suspects = Suspects::new(&state.layout, liveness);
         let needed = Room::new(state, liveness).drains_that_must_wait();
         let mut loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
@@ -67,11 +68,13 @@ impl Views {
             liveness,
             policy,
             stability,
+            awaits_full: false,
         };
-        let views = self.0.values_mut().zip(state.layout.views.values());
-        views
-            .flat_map(|(controller, deployment)| controller.next(&mut review, deployment))
-            .collect()
+        let views = self.0.iter_mut().zip(state.layout.views.values());
+        let views = views.filter(|((id, _), _)| state.head_for(**id) == state.head());
+        let changes = views
+            .flat_map(|((_, controller), deployment)| controller.next(&mut review, deployment));
+        (changes.collect(), review.awaits_full)
     }
 
     /// What to do about `view`, which has overfilled the worker named `full`. A kept view only saves

@@ -16,6 +16,8 @@ use skewproof_hypercube::CellLoad;
 /// How many of the oldest views use every worker.
 const WIDE_VIEWS: usize = 8;
 const MIN_WORKERS: usize = 4;
+/// Among this many views, the load is even although each small one has a single worker.
+const MANY_VIEWS: usize = 128;
 /// A view needs a worker for each of these: a part of one core, or a number of stored rows.
 const BUSY_FRACTION_A_WORKER: f64 = 0.05;
 const ROWS_A_WORKER: u64 = 250_000;
@@ -31,6 +33,7 @@ pub struct Width {
     excessive_since: Option<Duration>,
     /// The workers that the view needs to stay within their memory limits.
     pub for_memory: usize,
+    is_one_of_many: bool,
 }
 
 /// Whether `view` uses every worker, whatever its load.
@@ -46,10 +49,18 @@ fn needed(cells: &[CellLoad]) -> usize {
 }
 
 impl Width {
+    pub fn note_views(&mut self, layout: &Layout) {
+        self.is_one_of_many = layout.views.len() >= MANY_VIEWS;
+    }
+
+    fn least(&self) -> usize {
+        if self.is_one_of_many { 1 } else { MIN_WORKERS }
+    }
+
     /// The most workers that a view's first cells should use. A view that has had cells keeps its
     /// width.
     pub fn first(&mut self) -> usize {
-        *self.workers.get_or_insert(MIN_WORKERS)
+        *self.workers.get_or_insert(self.least())
     }
 
     /// Has the view's next first cells use this many workers.
@@ -68,7 +79,7 @@ impl Width {
             true => needed.saturating_mul(HEADROOM),
             false => workers,
         };
-        *self.workers.insert(workers.max(MIN_WORKERS))
+        *self.workers.insert(workers.max(self.least()))
     }
 
     /// Whether a backfill has outgrown its cells, and had better start again on every worker. Its

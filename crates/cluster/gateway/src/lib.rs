@@ -69,7 +69,7 @@ pub use crate::connections::{ConnectionList, Registration};
 pub use crate::errors::ErrorSource;
 pub use crate::lag::ViewHealth;
 pub use crate::memory::ReadMemory;
-use crate::pins::{Pin, Pins};
+use crate::pins::{Pin, Pinned, Pins};
 pub use crate::pools::{MAX_TREE_BYTES, Pools};
 use crate::reads::Polls;
 pub use crate::reads::{Asker, KEEP_ABOVE, KeptRead, Marker};
@@ -339,18 +339,41 @@ impl Client {
         self.command(Command::Drain(worker.into())).await
     }
 
-    /// Holds the newest version.
+    /// Holds the newest version of every view, or the next if some of them skip that.
     pub async fn snapshot(&self) -> Result<Snapshot, SqlError> {
         self.fresh_state().await?;
-        Ok(self.pin_newest())
+        self.pin_current(|_| Pinned::Everything).await
+    }
+
+    /// A version of what `choose` finds that is no older than the newest which this gateway knows.
+    async fn pin_current(
+        &self,
+        choose: impl Fn(&ControlState) -> Pinned,
+    ) -> Result<Snapshot, SqlError> {
+        let head = self.0.control.state().head();
+        let is_due =
+            |state: &ControlState| state.halted.is_some() || choose(state).head(state) >= head;
+        let state = timeout(timing::READ_DEADLINE, self.0.control.until(is_due)).await;
+        halted(&*state.map_err(|_| unavailable("no new version is being made"))?)?;
+        Ok(self.pin_newest(choose))
     }
 
     /// The newest version that this gateway knows, which may be older than another gateway's.
-    fn pin_newest(&self) -> Snapshot {
+    fn pin_newest(&self, choose: impl FnOnce(&ControlState) -> Pinned) -> Snapshot {
         Snapshot {
             client: self.clone(),
-            pin: Arc::new(self.0.pins.pin_newest()),
+            pin: Arc::new(self.0.pins.pin_newest(choose)),
         }
+    }
+
+    /// Such a version of the view that `read` asks about, or of the one that has replaced it.
+    async fn pin_for(&self, read: Read<'_>) -> Result<Snapshot, SqlError> {
+        let view = &read.rows().view;
+        self.pin_current(|state| {
+            let view = state.catalog.successor(view).map_or(view.id, |it| it.id);
+            Pinned::View(remote::Provider::of(state, view).view)
+        })
+        .await
     }
 
     /// Changes how much memory the rows that one-off reads fetch may take together, and
@@ -381,7 +404,7 @@ impl Client {
         let deadline = Instant::now() + timing::READ_DEADLINE;
         let mut backoff = Backoff::default();
         loop {
-            match self.pin_newest().try_read(read).await {
+            match self.pin_for(read).await?.try_read(read).await {
                 Ok(rows) => return Ok(rows),
                 Err(ReadError::Sql(error)) => return Err(error),
                 Err(ReadError::Unavailable(Unavailable(why))) if Instant::now() > deadline => {

@@ -1,10 +1,13 @@
 //! Tracks the versions that this gateway's readers have pinned, and asks the cluster to keep them
 //! readable.
 //!
-//! The gateway's *hold* consists of its pinned versions, its newest version and all later ones.
+//! The gateway's *hold* consists of its pinned versions, its newest full version and all later ones.
 //! Heartbeats carry the hold to the coordinator, cuts carry it to the routers, and frames carry it
-//! to the workers. A version can be pinned only while it is the gateway's newest, when the last
+//! to the workers. A version can be pinned only while it is among those, when the last
 //! reported hold still covers it. So there is no moment at which the version is not held.
+//!
+//! A pin is for one view unless its reader may ask about any, as a transaction may. A cell copies its old
+//! rows for each pin, so the readers of a view that is behind must cost no other view anything.
 //!
 //! If the leader does not receive this gateway's heartbeats, a version stays readable for only a
 //! few cuts, and a slower read would fail however often it was retried. So a gateway that sees a
@@ -13,11 +16,11 @@
 //! Pins have a budget. When a worker cannot afford the oldest ones, or this gateway has too many, they
 //! become *too old*, and their readers fail. So an idle transaction costs only its own answer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
-use skewproof_control::{Command, ControlState, Hold, Version, timing};
+use skewproof_control::{Command, ControlState, Hold, PinnedFor, Version, ViewId, timing};
 use skewproof_follower::Control;
 use skewproof_net::{Endpoint, lock};
 use tokio::time::{Instant, sleep};
@@ -29,13 +32,35 @@ const MAX_PINNED_VERSIONS: usize = 256;
 pub struct Pins {
     endpoint: Endpoint,
     control: Control,
-    counts: Arc<Mutex<BTreeMap<Version, usize>>>,
+    counts: Arc<Mutex<BTreeMap<Version, BTreeMap<Pinned, usize>>>>,
     /// The newest version that has been given up because too many were pinned.
     crowded_out: Arc<AtomicU64>,
 }
 
-/// Holds the newest version of `state` until it is dropped.
+/// What a pin keeps readable.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Pinned {
+    /// Only what routers know of the input.
+    Input,
+    /// That, and the cells of the deployment with this id.
+    View(ViewId),
+    Everything,
+}
+
+impl Pinned {
+    /// The newest version at which it can be read.
+    pub fn head(self, state: &ControlState) -> Version {
+        match self {
+            Self::Input => state.head(),
+            Self::View(view) => state.head_for(view),
+            Self::Everything => state.last_full(),
+        }
+    }
+}
+
+/// Holds the newest version that `state` has of something, until it is dropped.
 pub struct Pin {
+    pinned: Pinned,
     pins: Pins,
     pub state: Arc<ControlState>,
 }
@@ -56,16 +81,23 @@ impl Pins {
         logged.max(self.crowded_out.load(Relaxed))
     }
 
-    pub fn pin_newest(&self) -> Pin {
+    /// Pins what `choose` finds in the newest state.
+    pub fn pin_newest(&self, choose: impl FnOnce(&ControlState) -> Pinned) -> Pin {
         let mut counts = lock(&self.counts);
         let state = self.control.state();
-        *counts.entry(state.head()).or_default() += 1;
+        let pinned = choose(&state);
+        *counts
+            .entry(pinned.head(&state))
+            .or_default()
+            .entry(pinned)
+            .or_default() += 1;
         if counts.len() > MAX_PINNED_VERSIONS
             && let Some(&version) = counts.keys().nth_back(MAX_PINNED_VERSIONS)
         {
             self.crowded_out.fetch_max(version, Relaxed);
         }
         Pin {
+            pinned,
             pins: self.clone(),
             state,
         }
@@ -75,7 +107,7 @@ impl Pins {
     pub fn report(&self) {
         let hold = self.hold();
         let mut report = self.endpoint.report();
-        report.version = hold.from;
+        report.version = self.control.state().head();
         report.hold = (hold.from > 0).then_some(hold);
     }
 
@@ -104,19 +136,29 @@ impl Pins {
         let counts = lock(&self.counts);
         let state = self.control.state();
         let too_old = self.too_old(&state);
-        let pinned = counts.range(too_old.saturating_add(1)..);
-        Hold {
-            from: state.head(),
-            pinned: pinned.map(|(version, _)| *version).collect(),
+        let mut hold = Hold {
+            from: state.last_full(),
             too_old,
             ..Hold::default()
+        };
+        for (version, pins) in counts.range(too_old.saturating_add(1)..) {
+            let views = pins.keys().filter_map(|pinned| match pinned {
+                Pinned::View(view) => Some(*view),
+                Pinned::Input | Pinned::Everything => None,
+            });
+            let views = (!pins.contains_key(&Pinned::Everything)).then(|| PinnedFor {
+                views: BTreeSet::from_iter(views),
+                all_ordinary: false,
+            });
+            hold.pin(*version, views.as_ref(), &state.layout);
         }
+        hold
     }
 }
 
 impl Pin {
     pub fn version(&self) -> Version {
-        self.state.head()
+        self.pinned.head(&self.state)
     }
 
     /// Whether the version has been given up to keep within the budget for pins.
@@ -126,12 +168,13 @@ impl Pin {
 
     /// Holds the newest version too, which may be this one.
     pub fn newest(&self) -> Self {
-        self.pins.pin_newest()
+        self.pins.pin_newest(|_| self.pinned)
     }
 
     /// The version's logged time.
     pub fn time_micros(&self) -> i64 {
-        self.state.time_micros()
+        let cut = self.state.cut_after(self.version().saturating_sub(1));
+        cut.map_or(0, |cut| cut.time_micros)
     }
 
     /// How long ago the version was cut, as far as two machines' clocks can tell.
@@ -144,9 +187,13 @@ impl Pin {
 impl Drop for Pin {
     fn drop(&mut self) {
         let mut counts = lock(&self.pins.counts);
-        let count = counts.entry(self.version()).or_insert(1);
+        let pins = counts.entry(self.version()).or_default();
+        let count = pins.entry(self.pinned).or_insert(1);
         *count -= 1;
         if *count == 0 {
+            pins.remove(&self.pinned);
+        }
+        if pins.is_empty() {
             counts.remove(&self.version());
         }
     }

@@ -140,7 +140,9 @@ impl Client {
         &self,
         time_limit: Duration,
     ) -> (Option<Status>, Vec<StreamHealth>) {
-        self.pin_newest().status_and_streams(time_limit).await
+        self.pin_newest(|_| crate::Pinned::Input)
+            .status_and_streams(time_limit)
+            .await
     }
 }
 

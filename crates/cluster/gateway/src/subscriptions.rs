@@ -28,7 +28,7 @@ use tokio::time::{Instant, sleep};
 use crate::backoff::Backoff;
 use crate::copies::Choices;
 use crate::lanes::{self, Moved};
-use crate::pins::Pin;
+use crate::pins::{Pin, Pinned};
 use crate::producers::Producers;
 use crate::remote::{Provider, Reader};
 use crate::{Client, halted, readable};
@@ -151,7 +151,7 @@ pub async fn run(client: Client, mut requests: UnboundedReceiver<Subscribe>) {
 /// Whether every cell that answers for the newest version of `view` has a worker and all its rows.
 fn is_whole(state: &ControlState, view: &View) -> bool {
     let deployment = state.layout.views.get(&view.id);
-    let grid = deployment.and_then(|deployment| deployment.grid_at(state.head()));
+    let grid = deployment.and_then(|deployment| deployment.grid_at(state.head_for(view.id)));
     grid.is_some_and(|grid| state.layout.is_readable(grid))
 }
 
@@ -167,6 +167,7 @@ impl Target {
         let mut failed: Vec<Pin> = Vec::new();
         let mut backoff = Backoff::default();
         let view_name = self.view().map(|view| view.name.clone());
+        let pinned = self.pinned();
         let lane = match self {
             Self::View { lane, .. } => lane,
             Self::Producers(_) => lanes::SHARED,
@@ -188,7 +189,8 @@ impl Target {
                 failed.is_empty() || view.as_ref().is_none_or(|view| is_whole(state, view))
             };
             let due = |state: &ControlState| {
-                ending(state).is_some() || (!idle && state.head() > after && may_succeed(state))
+                ending(state).is_some()
+                    || (!idle && pinned.head(state) > after && may_succeed(state))
             };
             let state = tokio::select! {
                 biased;
@@ -215,7 +217,9 @@ impl Target {
                     Self::Producers(mut producers) => producers.feed.close(error),
                 };
             }
-            let pin = later.take().unwrap_or_else(|| client.0.pins.pin_newest());
+            let pin = later
+                .take()
+                .unwrap_or_else(|| client.0.pins.pin_newest(|_| pinned));
             self.move_subscribers(&client, &pin.state);
             self.move_selections(&client);
             let (asked_ms, asked_at) = (pin.age_ms(), Instant::now());
@@ -264,7 +268,7 @@ impl Target {
     /// Hears the changes of the cells that have survived a loss. `asked` holds the versions from which
     /// they go on. A view that reads others is left alone, since its survivors may lack rows too.
     async fn keep_up(&mut self, client: &Client, asked: &mut Vec<Pin>) {
-        let pin = client.0.pins.pin_newest();
+        let pin = client.0.pins.pin_newest(|_| self.pinned());
         if let Self::View {
             view,
             provider,
@@ -359,6 +363,11 @@ impl Target {
             Self::View { view, .. } => Some(view.clone()),
             Self::Producers(_) => None,
         }
+    }
+
+    fn pinned(&self) -> Pinned {
+        self.view()
+            .map_or(Pinned::Input, |view| Pinned::View(view.id))
     }
 
     fn is_idle(&self) -> bool {

@@ -37,9 +37,9 @@ pub use host::{Host, Usage, Work};
 pub use joint::JointCalls;
 pub use machine::{Machine, note_allocation};
 pub use message::{
-    Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, Load,
-    NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt, SourceReport,
-    ViewWork, WitnessReport, hangup,
+    Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, LastRecords,
+    LateRows, Load, NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt,
+    SourceReport, ViewWork, WitnessReport, hangup,
 };
 pub use note::{Note, keep_notes, read_note};
 pub use parcel::{for_process, only_for};

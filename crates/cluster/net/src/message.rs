@@ -82,9 +82,13 @@ pub enum Notice {
     /// different one, and carries that worker's incarnation. To a worker of its own cluster, it
     /// shows that the coordinator hears it.
     Invitation(u64),
-    /// Router to coordinators: how far it has read its input partitions, and any traffic that it has
-    /// sampled.
-    Positions(Vec<(u32, Position)>, Vec<(ViewId, Traffic)>),
+    /// Router to coordinators: how far it has read its input partitions, which streams have records in
+    /// what no version of it holds yet, and any traffic that it has sampled.
+    Positions(
+        Vec<(u32, Position)>,
+        Vec<LastRecords>,
+        Vec<(ViewId, Traffic)>,
+    ),
     /// Coordinator to worker: the whole layout.
     Layout(Arc<Layout>),
     /// Coordinator to worker: the difference from the previous layout.
@@ -149,6 +153,8 @@ pub enum Call {
     Load(Load),
     /// Router to worker: rows of this view that were left out of their frames.
     Deferred(ViewId, Vec<DeferredRows>),
+    /// Router to worker: a stride's rows for the views that are not prompt.
+    Late(LateRows),
     /// Gateway to router: a question about the part of this input partition that `version` holds.
     Input {
         /// The version that the question is about.
@@ -245,6 +251,30 @@ pub struct Frame {
     /// The input partitions that it covers, each with all its sections for this worker.
     pub partitions: Vec<(u32, Vec<Section>)>,
     /// The views whose rows from those partitions are left out, and follow in a [`Call::Deferred`].
+    pub deferred: Vec<ViewId>,
+}
+
+/// Where the last records of a stream are in what has been read of a partition.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct LastRecords {
+    /// The input partition.
+    pub partition: u32,
+    /// The stream's id.
+    pub stream: u64,
+    /// The offset just after their entry.
+    pub end: u64,
+}
+
+/// What some partitions add, in one stride, to one worker's cells of the views that are not prompt.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LateRows {
+    /// The membership for which they were routed.
+    pub worker: WorkerId,
+    /// The full version that ends the stride.
+    pub version: Version,
+    /// The input partitions, each with all its sections.
+    pub partitions: Vec<(u32, Vec<Section>)>,
+    /// The views whose rows are left out, and follow in a [`Call::Deferred`], ascending.
     pub deferred: Vec<ViewId>,
 }
 
@@ -378,6 +408,8 @@ pub struct NodeReport {
     pub version: Version,
     /// The last version that a worker has applied, in all the views that it has not left behind.
     pub applied: Version,
+    /// The first version that a worker has received, and lacks some [`LateRows`] of.
+    pub awaits_late: Option<Version>,
     /// Whether the worker is busy applying or receiving versions. A worker that is behind but not
     /// busy is missing messages.
     pub busy: bool,
@@ -421,12 +453,14 @@ pub struct NodeReport {
     pub failed_reads: u64,
     /// The error of the last of those.
     pub read_error: String,
-    /// A worker's counters for each view, in order of id.
+    /// A worker's counters for each view that it has worked for, in order of id.
     pub views: Vec<ViewWork>,
     /// The layout under which the node last looked at its views.
     pub views_epoch: u64,
     /// The time that a router has spent on each view, or that a worker's background jobs have.
     pub view_seconds: BTreeMap<ViewId, f64>,
+    /// The time that a router has spent on the versions of views that are not prompt.
+    pub striders_seconds: f64,
     /// For each view, the oldest version whose deferred rows a router has yet to deliver.
     pub deferred: BTreeMap<ViewId, Version>,
     /// The memory that a router keeps for each view that reads other views.

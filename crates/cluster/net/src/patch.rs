@@ -36,6 +36,7 @@ fn part(layout: &Layout, views: &[ViewId]) -> Bytes {
         workers: layout.workers.clone(),
         assignment: layout.assignment.clone(),
         views: views.collect(),
+        ..Layout::default()
     })
 }
 

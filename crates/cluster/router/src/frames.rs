@@ -39,9 +39,9 @@ use crate::triage::{Cost, Triage};
 
 /// Every view has its own copy of a version's rows, so a bounded version can still make frames that
 /// no worker accepts. Once the frames hold this much in all, views that add to them are left out.
-const MAX_FRAMES_BYTES: usize = 128 << 20;
+pub const MAX_FRAMES_BYTES: usize = 128 << 20;
 /// A view with no more than this in the frames is never left out for their size.
-const SMALL_VIEW_BYTES: usize = 64 << 10;
+pub const SMALL_VIEW_BYTES: usize = 64 << 10;
 
 /// Builds frames. It holds each view's compiled routes and a sample of its traffic.
 #[derive(Default)]
@@ -67,15 +67,9 @@ type SectionsByView = BTreeMap<ViewId, Vec<Sections>>;
 type Frames = (Frame, Vec<FrameRows>);
 
 impl Framer {
-    /// Compiles what is new in `layout`, and forgets what has gone.
+    /// Forgets the views that have gone.
     pub fn adopt(&mut self, layout: &Layout) {
-        self.triage.adopt(layout);
         self.views.retain(|id, _| layout.views.contains_key(id));
-        for (id, deployment) in &layout.views {
-            let view = self.views.entry(*id);
-            view.or_insert_with(|| CompiledView::new(deployment))
-                .adopt(deployment);
-        }
     }
 
     /// Builds a frame for every worker that was a member before `cut`. `layout` must be the one
@@ -142,13 +136,25 @@ impl Framer {
         let large = entries().filter(|fresh| fresh.is_large());
         let large = BTreeSet::from_iter(large.flat_map(Fresh::streams).map(|(id, _)| id));
         let (mut views, mut costs, mut deferred) = (Vec::new(), Vec::new(), Vec::new());
-        for ((id, view), deployment) in self.views.iter_mut().zip(layout.views.values()) {
+        let framed = Vec::from_iter(layout.framed(&cut.hold.stride));
+        // They are put back below.
+        let take = |it: &&Deployment| {
+            self.views
+                .remove(&it.view.id)
+                .unwrap_or_else(|| CompiledView::new(it))
+        };
+        let mut compiled = Vec::from_iter(framed.iter().map(take));
+        for (view, deployment) in compiled.iter_mut().zip(framed) {
+            view.adopt(deployment);
+            let id = &deployment.view.id;
             let fed = fed_cells(deployment, cut.version);
             let has_input = (deployment.view.streams()).any(|it| streams.contains(&it.id));
             let has_large = (deployment.view.streams()).any(|it| large.contains(&it.id));
             if fed.is_empty() {
                 continue;
-            } else if has_large || has_input && (is_behind(*id) || self.triage.defers(*id)) {
+            } else if has_large
+                || has_input && (is_behind(*id) || self.triage.defers(layout, deployment))
+            {
                 deferred.push(*id);
             } else {
                 views.push((view, fed, vec![Sections::new(); partitions.len()]));
@@ -199,6 +205,8 @@ impl Framer {
                 false => drop(routed.insert(id, sections)),
             }
         }
+        self.views
+            .extend(compiled.into_iter().map(|it| (it.program.view().id, it)));
         Ok((routed, deferred))
     }
 

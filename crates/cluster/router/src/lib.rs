@@ -9,7 +9,8 @@
 //! `transfer` to send history, and on `net`. This file has the event loop. To follow a record, read
 //! `intake.rs`, `partition_reader.rs`, `projection.rs` and `frames.rs` in that order. `credit.rs`
 //! limits how far a router reads ahead of the workers, and `triage.rs` keeps a costly view from
-//! delaying the others. `derived` carries the changes of one view to another.
+//! delaying the others. `late` routes the views that take several versions at once, and
+//! `derived` carries the changes of one view to another.
 
 mod archiver;
 mod background;
@@ -20,6 +21,7 @@ mod filters;
 mod frames;
 mod history;
 mod intake;
+mod late;
 mod origin;
 mod padding;
 mod partition_reader;
@@ -39,7 +41,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use skewproof_checkpoint::Store;
-use skewproof_control::{ControlState, Cut, Position, Subject, Version, timing};
+use skewproof_control::{ControlState, Cut, Position, Subject, Takers, Version, timing};
 use skewproof_follower::Control;
 use skewproof_input::{Fresh, Seen};
 use skewproof_log::Log;
@@ -54,6 +56,7 @@ use crate::deferred::Deferred;
 use crate::derived::DerivedStreams;
 use crate::frames::Framer;
 use crate::intake::{Arrival, Intake};
+use crate::late::{Late, Pass};
 use crate::partition_reader::{Closed, PartitionReader};
 
 /// At each tick of the traffic timer, a router sends some workers a *probe*, which they echo. It
@@ -85,6 +88,8 @@ pub async fn run(
         state: control.state(),
         adopted_at: Instant::now(),
         deferred: Deferred::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        late: Late::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        striders_time: Default::default(),
         derived: DerivedStreams::new(endpoint.clone(), control.clone(), background.pace.clone()),
         background,
         endpoint,
@@ -120,6 +125,9 @@ struct Router {
     framer: Framer,
     background: Background,
     deferred: Deferred,
+    late: Late,
+    /// The time that frames and deferred rows have taken for views that are not prompt.
+    striders_time: std::time::Duration,
     derived: DerivedStreams,
     credit: Credit,
     /// Gateways' questions that are waiting for a partition reader to reach their version.
@@ -157,11 +165,16 @@ impl Router {
                 done = self.deferred.run() => {
                     let (view, time, records) = done.context("the input of a deferred view")?;
                     self.framer.triage.note_work(view, time, records);
+                    self.striders_time += time * u32::from(!self.state.layout.is_prompt(view));
+                }
+                done = self.late.run() => {
+                    let (pass, left_out) = done.context("the input of a stride")?;
+                    self.deferred.add(&left_out, &pass.cut, &pass.layout, pass.partitions)?;
                 }
                 incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
                 (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
                     self.take(partition, arrival)?;
-                    if !self.deferred.is_empty() || self.background.pace.has_long_jobs() {
+                    if self.late.is_routing() || !self.deferred.is_empty() || self.background.pace.has_long_jobs() {
                         self.take_ready().await?;
                     }
                     // Yield, so that reading a long backlog does not delay cuts and network
@@ -328,15 +341,22 @@ impl Router {
             .max(timing::POSITION_REPORT_SPACING * self.state.layout.routers() as u32);
         (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
         if let Some((leader, _)) = &self.state.leader {
-            let report = Notice::Positions(self.positions(), Vec::new());
+            let report = self.positions(Vec::new());
             let report = self.endpoint.encode_notice(report);
             self.endpoint.host().send(&leader.address, report);
         }
     }
 
-    fn positions(&self) -> Vec<(u32, Position)> {
-        let partitions = self.intake.readers.iter();
-        Vec::from_iter(partitions.map(|(index, reader)| (*index, reader.position())))
+    fn positions(
+        &self,
+        traffic: Vec<(skewproof_control::ViewId, skewproof_hypercube::Traffic)>,
+    ) -> Notice {
+        let readers = &self.intake.readers;
+        let positions = readers
+            .iter()
+            .map(|(index, reader)| (*index, reader.position()));
+        let last_records = readers.values().flat_map(PartitionReader::last_records);
+        Notice::Positions(positions.collect(), last_records.collect(), traffic)
     }
 
     /// Closes the oldest version that any reader is ready for, and sends its frames.
@@ -350,7 +370,9 @@ impl Router {
         let Some(cut) = ready.min_by_key(|cut| cut.version) else {
             return Ok(false);
         };
-        let mut closed = Vec::new();
+        let (mut closed, mut strides) = (Vec::new(), Vec::new());
+        let has_late_rows =
+            cut.hold.stride.takers == Takers::OthersLate && cut.version > state.delivered();
         for (partition, reader) in &mut self.intake.readers {
             if reader
                 .ready_cut(&state)
@@ -366,10 +388,25 @@ impl Router {
                     return Ok(false);
                 }
             }
+            if has_late_rows {
+                strides.push(
+                    reader
+                        .take_stride(cut)
+                        .context("a stride lacks its beginning")?,
+                );
+            }
             reader.forget_dropped_streams(&state);
             if cut.checkpoint_attempt.is_some() {
                 self.background.save_partition(*partition, reader);
             }
+        }
+        if has_late_rows {
+            self.late.add(Pass {
+                cut: cut.clone(),
+                layout: state.layout.clone(),
+                partitions: strides,
+                ended_at: Instant::now(),
+            });
         }
         if cut.version > state.frontier() {
             (self.send_frames(cut, closed))
@@ -393,8 +430,9 @@ impl Router {
     fn report_traffic(&mut self) {
         let mut traffic = self.framer.take_traffic();
         traffic.extend(self.deferred.take_traffic());
+        traffic.extend(self.late.take_traffic());
         traffic.extend(self.derived.take_traffic());
-        (self.endpoint).tell_coordinators(Notice::Positions(self.positions(), traffic));
+        (self.endpoint).tell_coordinators(self.positions(traffic));
     }
 
     /// Chooses again which views to defer, and reports what each has cost.
@@ -402,6 +440,7 @@ impl Router {
         let (layout, pace) = (&self.state.layout, &self.background.pace);
         for (view, time) in self.framer.triage.review(layout, Instant::now()) {
             pace.charge(view, time);
+            self.striders_time += time * u32::from(!layout.is_prompt(view));
         }
         let mut report = self.endpoint.report();
         (report.view_seconds, report.deferred) = (pace.charges(layout), self.deferred.oldest());
@@ -409,6 +448,8 @@ impl Router {
         (report.view_bytes, report.given_up) = (footprints.state_bytes(), footprints.given_up());
         report.is_short_of_memory =
             !report.view_bytes.is_empty() && self.endpoint.host().is_short_of_memory();
+        report.striders_seconds =
+            (self.striders_time + self.late.time + self.derived.time()).as_secs_f64();
         report.views_epoch = layout.epoch;
     }
 

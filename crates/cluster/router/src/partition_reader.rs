@@ -24,6 +24,7 @@ const MAX_UNCUT_RECORDS: usize = 256 << 10;
 const MAX_UNCUT_ENTRIES: usize = 1024;
 
 /// One version's part of a partition.
+#[derive(Clone)]
 pub struct Closed {
     pub partition: u32,
     pub input: Range<Position>,
@@ -57,6 +58,10 @@ pub struct PartitionReader {
     /// A catalog whose dropped streams have not yet been forgotten, and the newest version when
     /// that catalog was seen.
     pending_catalog: Option<(Version, Arc<Catalog>)>,
+    /// The versions of the current stride that have been closed, and the full one before them.
+    stride: Option<(Version, Closed)>,
+    /// Where each stream's last records end, if they are in no closed version.
+    last_records: BTreeMap<u64, u64>,
     neglected: Neglected,
     pub discards: Discards,
 }
@@ -90,6 +95,8 @@ impl PartitionReader {
             uncut: VecDeque::new(),
             held: BTreeMap::new(),
             pending_catalog: None,
+            stride: None,
+            last_records: BTreeMap::new(),
             neglected: Neglected::default(),
             discards: Discards::default(),
         }
@@ -124,6 +131,21 @@ impl PartitionReader {
 
     fn newest(&self) -> &PartitionState {
         self.uncut.back().map_or(&self.closed, |entry| &entry.after)
+    }
+
+    pub fn last_records(&self) -> impl Iterator<Item = skewproof_net::LastRecords> {
+        let partition = self.partition;
+        (self.last_records.iter()).map(move |(&stream, &end)| skewproof_net::LastRecords {
+            partition,
+            stream,
+            end,
+        })
+    }
+
+    /// The records of the stride that `cut` has just ended, if this reader has closed all of it.
+    pub fn take_stride(&mut self, cut: &Cut) -> Option<Closed> {
+        let (before, closed) = self.stride.take()?;
+        (before + cut.hold.stride.skipped + 1 == cut.version).then_some(closed)
     }
 
     /// The next cut to close, if its entries have all been read.
@@ -166,9 +188,18 @@ impl PartitionReader {
         let fresh = after.admit(entry)?;
         after.note(&fresh, &control.catalog)?;
         self.discards.note(&fresh);
+        self.last_records.extend(
+            fresh
+                .streams()
+                .map(|(stream, _)| (stream, after.position.offset)),
+        );
         // Every cut that the state still has will be closed, so only entries before the oldest of
         // those may be merged.
-        let settled = control.frontier().min(control.applied());
+        let settled = control
+            .cuts
+            .front()
+            .map_or(0, |cut| cut.version)
+            .min(control.delivered().min(control.applied()));
         let received = control.offset_at(settled, self.partition);
         let is_received = after.position.offset <= received;
         if is_received {
@@ -222,7 +253,8 @@ impl PartitionReader {
                 version: cut.version,
             });
         }
-        self.version = cut.version;
+        let before = std::mem::replace(&mut self.version, cut.version);
+        self.last_records.retain(|_, last| *last > end.offset);
         if self.closed.unfinished.is_empty() {
             self.without_pieces = Some((cut.version, self.closed.clone()));
         }
@@ -233,11 +265,20 @@ impl PartitionReader {
         }
         self.held.insert(cut.version, self.closed.seen.clone());
         self.held.retain(|version, _| cut.hold.contains(*version));
-        Ok(Closed {
+        let closed = Closed {
             partition: self.partition,
             input: start..end,
             entries: records,
-        })
+        };
+        match (&mut self.stride, cut.hold.stride.takers) {
+            (stride, skewproof_control::Takers::All) => *stride = None,
+            (Some((_, stride)), _) if cut.hold.stride.skipped > 0 => {
+                stride.input.end = end;
+                stride.entries.extend_from_slice(&closed.entries);
+            }
+            (stride, _) => *stride = Some((before, closed.clone())),
+        }
+        Ok(closed)
     }
 }
 

@@ -61,6 +61,10 @@ impl Cost {
         self.time += started.elapsed();
     }
 
+    pub fn time(&self) -> Duration {
+        self.time
+    }
+
     pub fn is_exhausted(&self) -> bool {
         self.allowance.is_none()
     }
@@ -80,19 +84,11 @@ pub struct Triage {
 }
 
 impl Triage {
-    pub fn defers(&self, view: ViewId) -> bool {
-        self.deferred.contains(&view)
-    }
-
     /// Beside a critical view, a new one is deferred until its cost is known.
-    pub fn adopt(&mut self, layout: &Layout) {
-        if layout.has_critical() {
-            let unknown = layout
-                .views
-                .iter()
-                .filter(|(id, view)| !self.work.contains_key(id) && !layout.is_favoured(view));
-            self.deferred.extend(unknown.map(|(id, _)| *id));
-        }
+    pub fn defers(&self, layout: &Layout, view: &Deployment) -> bool {
+        let is_unknown = !self.work.contains_key(&view.view.id);
+        self.deferred.contains(&view.view.id)
+            || (is_unknown && layout.has_critical() && !layout.is_favoured(view))
     }
 
     pub fn note_input(&mut self, records: usize) {
@@ -126,7 +122,6 @@ impl Triage {
         });
         let rate = self.input.0 / self.input.1.max(f64::EPSILON);
         self.deferred = choose(costs.collect(), rate, layout.has_critical());
-        self.adopt(layout);
         for (seconds, records) in self.work.values_mut().chain([&mut self.input]) {
             (*seconds, *records) = (*seconds / 2.0, *records / 2.0);
         }

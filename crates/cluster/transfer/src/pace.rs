@@ -132,6 +132,19 @@ impl Pace {
         }
     }
 
+    /// Wraps `job`, so that it has a whole slice whenever it runs, however many others take turns.
+    pub fn in_own_slices<F: Future>(&self, job: F) -> impl Future<Output = F::Output> + use<F> {
+        let shared = self.0.clone();
+        async move {
+            let mut job = pin!(job);
+            poll_fn(|context| {
+                shared.started.take();
+                job.as_mut().poll(context)
+            })
+            .await
+        }
+    }
+
     /// Whether any job that [has proved long](Self::in_turn_if_long) is running.
     pub fn has_long_jobs(&self) -> bool {
         Rc::strong_count(&self.0.long_jobs) > 1
@@ -259,6 +272,13 @@ impl<K: Ord, T> Jobs<K, T> {
     /// Whether a job has been started under `key` and not forgotten. It may have finished.
     pub fn has(&self, key: &K) -> bool {
         self.started.contains_key(key)
+    }
+
+    /// Cancels the job with this key, and forgets it.
+    pub fn stop(&mut self, key: &K) {
+        if let Some(job) = self.started.remove(key) {
+            job.abort();
+        }
     }
 
     /// Starts `job`, and cancels any earlier job with the same key.

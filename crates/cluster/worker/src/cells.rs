@@ -7,20 +7,21 @@
 //! view. A view whose oldest version has waited too long is therefore *left behind*, provided that
 //! some other view is keeping up. It goes on at its own speed, and the version that the worker
 //! reports as applied no longer counts it. If all views are waiting, the worker itself is slow, and
-//! they all set the pace.
+//! they all set the pace. Views that take whole strides count only if no view is critical, and then so
+//! does a router that is slow to send their rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    CellId, Grid, Layout, Lifecycle, Version, ViewId, WorkerId, is_kept, timing,
+    CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept, timing,
 };
 use skewproof_hypercube::StoredCell;
 use skewproof_join::{Cell, Page, Program};
 use skewproof_net::{
-    Caller, DeferredRows, DerivedFrame, Host, Load, Section, Setback, ViewWork, Work,
+    Caller, DeferredRows, DerivedFrame, Host, LateRows, Load, Section, Setback, ViewWork, Work,
 };
 use skewproof_query::ViewOptions;
 use skewproof_serve::{Answering, Responder};
@@ -44,6 +45,15 @@ pub struct Cells {
     received: Version,
     /// By that version's cut, this version and all later ones are held whether or not they are pinned.
     held_from: Version,
+    /// That version's stride, and the newest full version.
+    stride: Arc<Stride>,
+    last_full: Version,
+    /// The partitions whose late rows each version lacks, and the cells that wait for them, ascending.
+    late: BTreeMap<Version, (BTreeSet<u32>, Vec<CellId>)>,
+    member: Option<WorkerId>,
+    has_critical: bool,
+    /// How far the views that take whole strides had got at the last review, if they hold the cluster back.
+    striders_pace: Option<Version>,
     /// The cells that have work, for each kind of work.
     ready: [FairQueue; Kind::ALL.len()],
     /// The cells that were dropped to save memory, or after a panic. They must never be created again,
@@ -107,6 +117,10 @@ impl Cells {
     pub fn adopt(&mut self, layout: &Layout, worker: Option<WorkerId>) {
         let (mut before, mut dependents) = (std::mem::take(&mut self.cells), Vec::new());
         let dropped = std::mem::take(&mut self.dropped);
+        self.has_critical = layout.has_critical();
+        if std::mem::replace(&mut self.member, worker) != worker {
+            self.late.clear();
+        }
         self.views.retain(|view, _| layout.views.contains_key(view));
         for queue in &mut self.ready {
             queue.retain_views(|view| layout.views.contains_key(&view));
@@ -148,6 +162,7 @@ impl Cells {
                     hosted.adopt_derived(cell, &grids, layout.assignment.len() as u32);
                     dependents.push(cell);
                 }
+                hosted.is_urgent = view.is_urgent;
                 hosted.is_twin = grids[0].twins.values().any(|twin| twin.id == cell);
                 self.cells.insert(cell, hosted);
             }
@@ -173,11 +188,12 @@ impl Cells {
     /// Queues the next version for every cell that takes it.
     pub fn receive(
         &mut self,
+        layout: &Layout,
         version: Version,
         input: VersionInput,
         now: Instant,
     ) -> anyhow::Result<()> {
-        self.held_from = input.hold.from;
+        (self.held_from, self.stride) = (input.hold.from, input.hold.stride.clone());
         let cut = Rc::new(CutInfo {
             version,
             time_micros: input.time_micros,
@@ -186,24 +202,112 @@ impl Cells {
         });
         let mut sections: Vec<Section> = input.partitions.into_values().flatten().collect();
         sections.sort_by_key(|section| section.cell);
-        for (&id, hosted) in self.cells.iter_mut().rev() {
-            sections.truncate(sections.partition_point(|section| section.cell <= id));
-            let own = sections.split_off(sections.partition_point(|section| section.cell < id));
-            if hosted.takes(version) {
-                let awaited = input
-                    .deferred
-                    .get(&hosted.view)
-                    .cloned()
-                    .unwrap_or_default();
-                let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
-                let view = self.views.entry(hosted.view).or_default();
-                view.work.records += rows as u64;
-                view.work.bytes += bytes as u64;
+        let (stride, mut awaiting) = (&cut.hold.stride, Vec::new());
+        let partitions = 0..layout.assignment.len() as u32;
+        let mut takers = match stride.is_full() {
+            true => Vec::from_iter(self.cells.keys().copied()),
+            false => stride
+                .prompt
+                .iter()
+                .filter_map(|it| self.views.get(it))
+                .flat_map(|it| &it.cells)
+                .copied()
+                .collect(),
+        };
+        takers.sort_unstable();
+        for id in takers.into_iter().rev() {
+            let own = take_last(&mut sections, id);
+            let Some(hosted) = self.cells.get_mut(&id).filter(|it| it.takes(version)) else {
+                continue;
+            };
+            let mut awaited = input
+                .deferred
+                .get(&hosted.view)
+                .cloned()
+                .unwrap_or_default();
+            let definition = &layout.views[&hosted.view].view;
+            if !stride.frames(hosted.view)
+                && definition.logged_streams().any(|it| stride.feeds(it.id))
+            {
+                awaited = partitions.clone().collect();
+                awaiting.push(id);
+            }
+            let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
+            if !layout.is_stirred(hosted.view, version, stride) {
+                hosted.expect_no_changes();
+            }
+            let view = self.views.entry(hosted.view).or_default();
+            view.work.records += rows as u64;
+            view.work.bytes += bytes as u64;
+            if hosted.has(Input::Version) {
                 self.ready[view.kind(Input::Version) as usize].push(hosted.view, id);
             }
         }
+        if stride.takers == Takers::OthersLate {
+            awaiting.reverse();
+            self.late.insert(version, (partitions.collect(), awaiting));
+        }
         self.received = version;
+        self.last_full = version
+            - if stride.is_full() {
+                0
+            } else {
+                version.min(1 + stride.skipped)
+            };
         Ok(())
+    }
+
+    /// Gives the cells their late rows, whose version must have been received.
+    pub fn receive_late(&mut self, mut rows: LateRows) -> anyhow::Result<()> {
+        let Some((missing, cells)) = self.late.get_mut(&rows.version) else {
+            return Ok(());
+        };
+        rows.partitions
+            .retain(|(partition, _)| missing.remove(partition));
+        (rows.partitions.iter_mut()).for_each(|(_, sections)| sections.sort_by_key(|it| it.cell));
+        for &id in cells.iter().rev() {
+            let hosted = self.cells.get_mut(&id);
+            let Some(hosted) = hosted.filter(|it| rows.deferred.binary_search(&it.view).is_err())
+            else {
+                continue;
+            };
+            let view = self.views.entry(hosted.view).or_default();
+            for (partition, sections) in &mut rows.partitions {
+                let whole = skewproof_net::Part {
+                    index: 0,
+                    is_last: true,
+                };
+                let (records, bytes) = hosted.receive_deferred(
+                    rows.version,
+                    *partition,
+                    whole,
+                    take_last(sections, id),
+                )?;
+                view.work.records += records as u64;
+                view.work.bytes += bytes as u64;
+            }
+            if hosted.has(Input::Version) {
+                self.ready[view.kind(Input::Version) as usize].push(hosted.view, id);
+            }
+        }
+        if missing.is_empty() {
+            self.late.remove(&rows.version);
+        }
+        Ok(())
+    }
+
+    /// The first version that lacks some late rows.
+    pub fn awaits_late(&self) -> Option<Version> {
+        self.late.keys().next().copied()
+    }
+
+    /// Whether `view` now takes whole strides.
+    pub fn is_striding(&self, view: ViewId) -> bool {
+        !self.stride.frames(view)
+    }
+
+    pub fn is_urgent(&self, view: ViewId) -> bool {
+        self.views.get(&view).is_some_and(|it| it.is_urgent)
     }
 
     /// Whether `rows` can be taken now. A large statement must wait on its router until the view has
@@ -219,7 +323,10 @@ impl Cells {
         let Some(view) = self.views.get_mut(&view) else {
             return Ok(());
         };
-        for (id, hosted) in (self.cells.iter_mut()).filter(|(_, it)| it.view == view.work.view) {
+        for id in &view.cells {
+            let Some(hosted) = self.cells.get_mut(id) else {
+                continue;
+            };
             let own = rows.sections.extract_if(.., |it| it.cell == *id).collect();
             let (records, bytes) =
                 hosted.receive_deferred(rows.version, rows.partition, rows.part, own)?;
@@ -256,7 +363,7 @@ impl Cells {
                 continue;
             };
             let is_late = now > since + timing::FRAME_OVERDUE_AFTER;
-            let missing = hosted.derived.missing(version);
+            let missing = hosted.missing_slices();
             let lost = missing.filter(|it| is_late || hosted.derived.is_overtaken(version, *it));
             overdue.extend(lost.map(|slice| (hosted.view, version, slice)));
         }
@@ -456,14 +563,41 @@ impl Cells {
     fn progress(&self, view: &HostedView, now: Instant) -> (Version, Duration) {
         let behind = self.cells_of(view);
         let behind = behind.filter_map(|it| Some((it.applied, now - it.waiting_since()?)));
-        behind.min().unwrap_or((self.received, Duration::ZERO))
+        let newest = if self.stride.is_taken_by(view.work.view) {
+            self.received
+        } else {
+            self.last_full
+        };
+        behind.min().unwrap_or((newest, Duration::ZERO))
     }
 
     /// The last version that has been applied by every view that has not been left behind.
     pub fn applied(&self, now: Instant) -> Version {
+        if self.stride.takers == Takers::All {
+            return self.pace_of(self.views.values(), now);
+        }
+        let striders = self
+            .awaits_late()
+            .map(|version| version - 1)
+            .into_iter()
+            .chain(self.striders_pace);
+        let prompt = self
+            .stride
+            .prompt
+            .iter()
+            .filter_map(|id| self.views.get(id));
+        striders
+            .filter(|_| !self.has_critical)
+            .fold(self.pace_of(prompt, now), Version::min)
+    }
+
+    fn pace_of<'a>(&'a self, views: impl Iterator<Item = &'a HostedView>, now: Instant) -> Version {
         let (mut of_all, mut of_punctual) = (self.received, None);
-        for view in self.views.values().filter(|view| view.may_set_pace) {
-            let (version, waited) = self.progress(view, now);
+        for view in views.filter(|view| view.may_set_pace) {
+            let behind = self
+                .cells_of(view)
+                .filter_map(|it| Some((it.next_version()? - 1, now - it.waiting_since()?)));
+            let (version, waited) = behind.min().unwrap_or((self.received, Duration::ZERO));
             of_all = of_all.min(version);
             if waited <= view.left_behind_after() {
                 of_punctual = Some(version.min(of_punctual.unwrap_or(version)));
@@ -474,9 +608,16 @@ impl Cells {
 
     /// Drops the cells of a view that takes too much memory, and returns each view's counters.
     pub fn review(&mut self, memory_limit: Option<u64>, now: Instant) -> Vec<ViewWork> {
+        let counts = self.stride.takers != Takers::All && !self.has_critical;
+        self.striders_pace = counts
+            .then(|| self.pace_of(self.views.values(), now))
+            .filter(|it| *it < self.received);
         let (work, pace) = (self.work(now), self.applied(now));
-        let footprint = |(view, work): (&HostedView, &ViewWork)| {
-            let behind = self.cells_of(view).filter(|cell| cell.applied < pace);
+        let footprint = |work: &ViewWork| {
+            let view = &self.views[&work.view];
+            let behind = self
+                .cells_of(view)
+                .filter(|cell| cell.next_version().is_some_and(|it| it <= pace));
             let new = self.cells_of(view).filter(|cell| cell.from == Version::MAX);
             let staying_bytes = match view.is_migrating {
                 true => new.map(Hosted::live_bytes).sum(),
@@ -493,7 +634,7 @@ impl Cells {
                 gives_way: view.gives_way,
             }
         };
-        let footprints = Vec::from_iter(self.views.values().zip(&work).map(footprint));
+        let footprints = Vec::from_iter(work.iter().map(footprint));
         self.is_full = !limits::has_room_for_history(&footprints, memory_limit);
         let overfull_since = self.overfull_since.take().unwrap_or(now);
         let Some((view, setback)) = limits::setback(&footprints, memory_limit) else {
@@ -574,14 +715,24 @@ impl Cells {
             let work = ViewWork {
                 version,
                 waited,
-                awaits_rows: self
-                    .cells_of(view)
-                    .any(|it| it.applied == version && it.awaits_rows()),
+                awaits_rows: self.cells_of(view).any(|it| {
+                    it.applied == version
+                        && it.awaits_rows()
+                        && it
+                            .next_version()
+                            .is_some_and(|next| !self.late.contains_key(&next))
+                }),
                 ..view.work
             };
             (*id, work)
         };
-        let mut work = BTreeMap::from_iter(self.views.iter().map(report));
+        let has_worked = |(_, it): &(&ViewId, &HostedView)| {
+            !it.cells.is_empty()
+                || it.work.setback.is_some()
+                || it.work.apply_seconds + it.work.build_seconds + it.work.read_seconds > 0.0
+                || it.work.bytes > 0
+        };
+        let mut work = BTreeMap::from_iter(self.views.iter().filter(has_worked).map(report));
         // The bytes of each view's newest cells, by whether they are still being built.
         let mut newest: BTreeMap<(ViewId, bool), u64> = BTreeMap::new();
         for hosted in self.cells.values_mut() {
@@ -603,4 +754,10 @@ impl Cells {
         }
         work.into_values().collect()
     }
+}
+
+/// Takes the sections of `cell` from some that are sorted by their cells, and drops those after them.
+fn take_last(sections: &mut Vec<Section>, cell: CellId) -> Vec<Section> {
+    sections.truncate(sections.partition_point(|section| section.cell <= cell));
+    sections.split_off(sections.partition_point(|section| section.cell < cell))
 }

@@ -60,6 +60,8 @@ struct Queued {
     awaited: BTreeMap<u32, usize>,
     /// Whether some partition's rows come in several parts.
     has_large_statement: bool,
+    /// Whether the views that its view reads may have changed.
+    is_stirred: bool,
     /// The repartitions that take over at this version, by plan.
     gained: BTreeMap<GridId, Repartition>,
 }
@@ -116,6 +118,8 @@ pub struct Hosted {
     pub applied: Version,
     /// Whether it is the second copy at its index.
     pub is_twin: bool,
+    /// Whether its view is critical, or is read by one that is.
+    pub is_urgent: bool,
     /// Exactly one of these two is set.
     contents: Option<Box<Contents>>,
     task: Option<(Input, Task)>,
@@ -160,6 +164,7 @@ impl Hosted {
             until: first.until,
             applied: first.born,
             is_twin: false,
+            is_urgent: false,
             contents: Some(Box::new(contents)),
             task: None,
             queue: VecDeque::new(),
@@ -247,9 +252,25 @@ impl Hosted {
             taken_bytes: 0,
             awaited: awaited.into_iter().map(|it| (it, 0)).collect(),
             has_large_statement: false,
+            is_stirred: true,
             gained,
         });
         self.add(self.queue.len() - 1, sections)
+    }
+
+    /// Notes that no rows from other views will come for the version that was queued last.
+    pub fn expect_no_changes(&mut self) {
+        self.queue
+            .back_mut()
+            .into_iter()
+            .for_each(|it| it.is_stirred = false);
+    }
+
+    /// The slices of rows from other views that the next version still waits for.
+    pub fn missing_slices(&self) -> impl Iterator<Item = u32> {
+        let next = self.queue.front().filter(|it| it.is_stirred);
+        next.into_iter()
+            .flat_map(|it| self.derived.missing(it.cut.version))
     }
 
     /// Takes the next part of the cell's deferred rows of one partition, and ignores any other. Returns
@@ -319,9 +340,9 @@ impl Hosted {
 
     /// Whether the next version's input is complete.
     fn has_version(&self) -> bool {
-        self.queue.front().is_some_and(|next| {
-            next.awaited.is_empty() && self.derived.missing(next.cut.version).next().is_none()
-        })
+        self.queue
+            .front()
+            .is_some_and(|next| next.awaited.is_empty() && self.missing_slices().next().is_none())
     }
 
     /// Whether the next version lacks deferred rows.
@@ -403,7 +424,7 @@ impl Hosted {
         else {
             return Ok(None);
         };
-        let (from, cut) = (self.from, next.cut.clone());
+        let (from, is_urgent, cut) = (self.from, self.is_urgent, next.cut.clone());
         let mut sections = std::mem::take(&mut next.sections);
         next.taken_bytes = sections.iter().map(|it| it.rows.len()).sum();
         sections.sort_by_key(|section| section.alias);
@@ -414,7 +435,14 @@ impl Hosted {
         }
         let resync = self.resync.take_if(|resync| resync.from <= version);
         Ok(Some(Sliced::new(move || {
-            let done = apply(&mut contents.cell, from, cut, &sections, gained, resync);
+            let done = apply(
+                &mut contents.cell,
+                (from, is_urgent),
+                cut,
+                &sections,
+                gained,
+                resync,
+            );
             (contents, done)
         })))
     }
@@ -545,7 +573,7 @@ impl Hosted {
 /// Applies one version to a cell that answers reads from version `from` onwards.
 fn apply(
     cell: &mut Cell,
-    from: Version,
+    (from, is_urgent): (Version, bool),
     cut: Rc<CutInfo>,
     sections: &[Section],
     gained: Vec<Inputs>,
@@ -555,7 +583,8 @@ fn apply(
     // that read this one can be told what has changed since. But a cell that is resynced may have
     // answered for that version, and its subscriptions will ask what has changed since that answer.
     let baseline = from.saturating_sub(1);
-    let needs_baseline = cut.version == from && resync.is_none();
+    let view = cell.program().view().id;
+    let needs_baseline = cut.hold.stride.before(cut.version, view) == baseline && resync.is_none();
     if let Some(resync) = resync {
         resync.finish(cell);
     }
@@ -571,7 +600,7 @@ fn apply(
         gained.into_iter().for_each(|inputs| cell.insert(&inputs));
         cell.end_history();
     }
-    cell.begin_era(cut.hold.era_of(cell.program().view().id));
+    cell.begin_era(cut.hold.era_of(view));
     let mut rows = 0;
     // The sections of one alias are inserted as one batch, so that their cache misses overlap.
     for batch in sections.chunk_by(|a, b| a.alias == b.alias) {
@@ -580,8 +609,8 @@ fn apply(
             (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
     }
     cell.seal(cut.version);
-    let pinned = &cut.hold.pinned[cut.hold.pinned.partition_point(|pin| *pin < from)..];
-    let held_from = cut.hold.start_for(cell.program().view().id);
+    let pinned = &Vec::from_iter(cut.hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
+    let held_from = cut.hold.start_for(view);
     cell.retain(held_from.max(baseline).min(cut.version), pinned);
     let bytes = sections.iter().map(|section| section.rows.len()).sum();
     Ok(Done::Version { cut, rows, bytes })

@@ -19,6 +19,7 @@ mod background;
 mod cells;
 mod changes;
 mod derived;
+mod gate;
 mod hosted;
 mod limits;
 mod reads;
@@ -49,6 +50,7 @@ use crate::assembly::Assembly;
 use crate::background::Background;
 use crate::cells::Cells;
 use crate::changes::Changes;
+use crate::gate::{Gate, MAX_DUE_READS};
 use crate::hosted::{CutInfo, Done};
 use crate::reads::Reads;
 use crate::schedule::{Kind, Schedule};
@@ -81,6 +83,8 @@ pub async fn run(
         assembly: Assembly::default(),
         cells: Cells::default(),
         schedule: Schedule::default(),
+        gate: Gate::default(),
+        late: Vec::new(),
         reads: Reads::default(),
         changes: Changes::default(),
         derived_frames: Vec::new(),
@@ -138,6 +142,9 @@ struct Worker {
     assembly: Assembly,
     cells: Cells,
     schedule: Schedule,
+    gate: Gate,
+    /// The late rows whose frames had not been received when they were last looked at.
+    late: Vec<(Caller, skewproof_net::LateRows)>,
     reads: Reads,
     changes: Changes,
     /// The derived frames that have come in this turn, or that wait for the layout that routed them.
@@ -210,22 +217,38 @@ impl Worker {
                     tracing::warn!("dropped a change of layout: {error}");
                 }
             }
-            Incoming::Call(
-                caller,
-                Call::Read {
-                    version,
-                    reader,
-                    requests,
-                },
-            ) => {
-                self.reads.add(caller, version, reader, requests);
+            Incoming::Call(caller, call @ (Call::Read { .. } | Call::Changes(_))) => {
+                if let Some((caller, call)) = self.gate.admit(caller, call, &self.cells) {
+                    self.let_in(caller, call);
+                }
             }
-            Incoming::Call(caller, Call::Changes(call)) => self.changes.add(caller, call),
+            Incoming::Call(caller, Call::Late(rows)) => self.late.push((caller, rows)),
             Incoming::Call(caller, Call::Load(load)) => self.loads.push((caller, load)),
             Incoming::Call(caller, Call::Deferred(view, rows)) => {
                 self.deferred.push((caller, view, rows))
             }
             Incoming::Notice(..) | Incoming::Call(..) => {}
+        }
+    }
+
+    fn let_in(&mut self, caller: Caller, call: Call) {
+        match call {
+            Call::Read {
+                version,
+                reader,
+                requests,
+            } => self.reads.add(caller, version, reader, requests),
+            Call::Changes(call) => self.changes.add(caller, call),
+            _ => {}
+        }
+    }
+
+    /// Lets in what has become due. One read may come in however many others there are, if it `is_owed`.
+    fn open_gate(&mut self, mut is_owed: bool) {
+        while let Some((caller, call)) = self.gate.next(|| {
+            std::mem::take(&mut is_owed) || self.reads.short_and_due(&self.cells) < MAX_DUE_READS
+        }) {
+            self.let_in(caller, call);
         }
     }
 
@@ -279,9 +302,27 @@ impl Worker {
             if input.checkpoint_attempt.is_some() {
                 self.background.begin_attempt(version);
             }
-            (self.cells).receive(version, input, self.endpoint.host().now())?;
+            let is_full = input.hold.stride.is_full();
+            (self.cells).receive(&self.layout, version, input, self.endpoint.host().now())?;
+            if is_full {
+                self.gate.review_all(&self.cells);
+            }
         }
         let received = self.received();
+        for (caller, rows) in self
+            .late
+            .extract_if(.., |(_, rows)| rows.version <= received)
+        {
+            if Some(rows.worker) == self.member && self.senders.is_router(&caller.address) {
+                self.cells.receive_late(rows)?;
+                self.endpoint.reply(&caller, Reply::Loaded);
+            } else {
+                self.endpoint.reply(
+                    &caller,
+                    Reply::Refused("no layout here names the sender".into()),
+                );
+            }
+        }
         let is_due = |(_, _, all): &mut (_, _, Vec<DeferredRows>)| {
             all.iter().all(|it| it.version <= received)
         };
@@ -323,6 +364,7 @@ impl Worker {
         let (started, mut live) = (self.endpoint.host().now(), Duration::ZERO);
         let mut now = started;
         self.end_rests(now);
+        self.open_gate(true);
         for _ in 0..MAX_TASKS_IN_A_TURN {
             let ready = Kind::ALL.map(|kind| self.is_ready(kind));
             let Some(kind) = self.schedule.next(|kind| ready[kind as usize]) else {
@@ -340,6 +382,7 @@ impl Worker {
             let before = std::mem::replace(&mut now, self.endpoint.host().now());
             self.schedule.charge(kind, now - before);
             self.end_rests(now);
+            self.open_gate(false);
             // Replies leave only between turns, so history does not prolong one for long.
             let length = match kind {
                 Kind::CriticalVersion
@@ -372,6 +415,14 @@ impl Worker {
         if slice.was_resumed && slice.done.is_some() {
             let until = self.endpoint.host().now() + timing::WORKER_TURN;
             self.resting.insert(slice.cell, until);
+        }
+        if let Some((view, _)) = self
+            .cells
+            .applied_by(slice.cell)
+            .filter(|_| slice.done.is_some())
+        {
+            self.gate.review(view, &self.cells);
+            self.open_gate(false);
         }
         match slice.done {
             Some(Done::Version { cut, .. }) => self.after_version(slice.cell, &cut),
@@ -432,6 +483,7 @@ impl Worker {
         );
         let mut report = self.endpoint.report();
         (report.member, report.epoch, report.busy) = (self.member, self.layout.epoch, busy);
+        report.awaits_late = self.cells.awaits_late();
         (report.version, report.applied) = (received, applied.min(received));
     }
 
@@ -478,6 +530,9 @@ impl Worker {
         (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
         self.reads.drop_unwanted();
         (self.deferred).retain(|(caller, ..)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
+        (self.late).retain(|(caller, _)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
+        self.gate.review_all(&self.cells);
+        self.open_gate(false);
         self.changes.drop_unwanted();
         self.ask_for_overdue_slices();
         if self.member.is_some() {

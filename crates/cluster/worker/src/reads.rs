@@ -111,6 +111,10 @@ impl Reads {
         self.due(cells).next().is_some()
     }
 
+    pub fn short_and_due(&self, cells: &Cells) -> usize {
+        self.due(cells).filter(|(_, read)| !read.is_long()).count()
+    }
+
     /// Whether a read that involves `cell` is due.
     pub fn has_due_for(&self, cell: CellId, cells: &Cells) -> bool {
         (self.due(cells)).any(|(_, read)| read.cells().any(|its| its == cell))

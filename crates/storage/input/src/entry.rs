@@ -54,14 +54,14 @@ impl Stamp {
 }
 
 /// Some of an entry's requests for one stream.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Section {
     pub stream: u64,
     pub runs: Vec<Run>,
 }
 
 /// The rows that came from one request.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Run {
     pub producer: Producer,
     pub sequence: u64,
@@ -186,6 +186,7 @@ fn encode_columns<'a>(requests: &[&'a Records]) -> Result<Vec<Column<'a, Bytes>>
 }
 
 /// An entry whose manifest has been read and checked.
+#[derive(Clone)]
 pub struct Entry {
     pub stamp: Stamp,
     pub sections: Vec<Section>,

@@ -15,6 +15,7 @@ use crate::entry::Entry;
 const MAX_ORDINARY_BYTES: usize = 32 << 20;
 
 /// The records of one entry that are not duplicates, as [`Seen::admit`](crate::Seen::admit) found.
+#[derive(Clone)]
 pub struct Fresh {
     pub(crate) entry: Entry,
     /// For each of the entry's sections, the ranges of rows that are not duplicates.

@@ -33,6 +33,7 @@ mod scenario;
 mod setup;
 mod sharing;
 mod shortened_log;
+mod strides;
 mod succession;
 mod takeover;
 mod unheard;

@@ -60,6 +60,8 @@ pub enum Scenario {
     Chains,
     /// The same, with a UNION ALL of streams, of views or of both among the inputs of every view.
     Unions,
+    /// Several of the others, with views that take many versions at once.
+    Strides,
     /// Views join tables, and streams that have different retentions, while plans change and nothing fails.
     CalmTables,
     /// The same under any fault.
@@ -135,6 +137,9 @@ impl Run {
         let scenario = if scenario == Scenario::WorkerThreads {
             setup.worker_threads = &[1, 2, 3, 3];
             WITH_WORKER_THREADS[seed as usize % WITH_WORKER_THREADS.len()]
+        } else if scenario == Scenario::Strides {
+            setup.policy.stride = Some(random.millis(30..700));
+            WITH_STRIDES[seed as usize % WITH_STRIDES.len()]
         } else {
             scenario
         };
@@ -246,6 +251,13 @@ impl Run {
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
         spawn_local(clients.clone().forget_lost_views());
         let duration = self.setup.duration;
+        if self.setup.policy.stride.is_some() {
+            spawn_local(crate::strides::change_priorities(
+                clients.clone(),
+                random.fork(),
+                tokio::time::Instant::now() + duration,
+            ));
+        }
         let work = spawn_local(work(clients.clone(), random.within(0..3), duration));
         let nemesis = Nemesis::new(clients, random.fork(), duration);
         match self.scenario {
@@ -284,7 +296,7 @@ impl Run {
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
-            Scenario::WorkerThreads => unreachable!("it stands for another"),
+            Scenario::WorkerThreads | Scenario::Strides => unreachable!("it stands for another"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);
@@ -489,3 +501,17 @@ async fn work(clients: Clients, late_views: usize, duration: Duration) {
     let defining = (0..late_views).map(|n| clients.create_late_view(format!("late{n}"), duration));
     join(join_all(producing), join_all(defining)).await;
 }
+
+/// What [`Scenario::Strides`] plays, by the seed.
+const WITH_STRIDES: [Scenario; 10] = [
+    Scenario::Faults,
+    Scenario::CalmChains,
+    Scenario::Chains,
+    Scenario::Tables,
+    Scenario::Sharing,
+    Scenario::Expiry,
+    Scenario::Calm,
+    Scenario::Polling,
+    Scenario::CalmTables,
+    Scenario::Replicas,
+];

@@ -86,6 +86,12 @@ fn promises_hold_when_processes_run_several_workers() {
 }
 
 #[test]
+fn promises_hold_when_views_take_several_versions_at_once() {
+    let events = ["priorities changed", "migrations", "recoveries"];
+    assert_covers(&run(Scenario::Strides, 0..100), &events);
+}
+
+#[test]
 fn every_poll_is_exact_while_its_read_is_kept_dropped_and_kept_again() {
     let events = ["polls of kept rows", "views kept", "views replaced"];
     assert_covers(&run(Scenario::Polling, 0..12), &events);

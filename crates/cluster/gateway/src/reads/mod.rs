@@ -320,7 +320,10 @@ impl Poll<'_> {
         let fetched = match self.snapshot {
             // A kept view gets one attempt, since its reader has somewhere else to go.
             _ if is_kept(rows.view.id) => {
-                let snapshot = (self.snapshot.cloned()).unwrap_or_else(|| self.client.pin_newest());
+                let snapshot = match self.snapshot {
+                    Some(snapshot) => snapshot.clone(),
+                    None => self.client.pin_for(read).await?,
+                };
                 (snapshot.try_read(read).await).map_err(|error| match error {
                     ReadError::Sql(error) => error,
                     ReadError::Unavailable(why) => unavailable(why),

@@ -1,23 +1,27 @@
 //! The job that brings one dependent its sources' changes, version after version.
 //!
-//! It remembers nothing that it cannot work out again. It starts after the version that the control
-//! log says the dependent has applied, and starts over whenever it finds itself behind that.
+//! It remembers nothing that it cannot work out again. It sleeps until its [`Agenda`] has a version
+//! in which the sources may have changed, and is started anew if it turns out to be behind its dependent.
 //!
 //! A version that takes more than a moment to route takes turns with the router's other long work,
 //! unless a critical view waits for it. One that outgrows the router's memory gets its view detached.
 
 use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesOrdered;
-use skewproof_control::{ControlState, Version, ViewId, timing};
+use skewproof_control::{Version, ViewId, timing};
 use skewproof_derive::{Response, Slices};
 use skewproof_follower::Control;
 use skewproof_net::Endpoint;
 use skewproof_transfer::{Growth, Pace};
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::fetch::Fetcher;
 use super::outlet::{Draft, Outlet};
@@ -32,9 +36,20 @@ const MAX_VERSIONS_ASKED: usize = 32;
 const SMALL_ANSWERS_BYTES: i64 = 256 << 10;
 /// How many versions may be sent beyond the one that the dependent is known to have applied. Their
 /// frames are kept until then.
-const VERSIONS_UNAPPLIED: Version = 96;
+const VERSIONS_UNAPPLIED: usize = 96;
 /// No further version is asked for while those frames take this much.
 const BYTES_UNAPPLIED: usize = 64 << 20;
+
+/// What a dependent's job has to do.
+#[derive(Default)]
+pub struct Agenda {
+    /// The versions to send, oldest first, each after the one that the dependent took before it.
+    pub steps: RefCell<VecDeque<(Version, Version)>>,
+    /// Told when there are more, or when frames have been freed.
+    pub news: Notify,
+    /// Whether the view is critical, or is read by one that is.
+    pub is_urgent: Cell<bool>,
+}
 
 pub struct Live {
     pub endpoint: Endpoint,
@@ -43,8 +58,9 @@ pub struct Live {
     pub view: ViewId,
     pub slices: Slices,
     pub outlet: Rc<RefCell<Outlet>>,
-    /// Whether the view is critical, or is read by one that is.
-    pub is_urgent: Rc<Cell<bool>>,
+    pub agenda: Rc<Agenda>,
+    /// The time that all jobs have taken for views that are not urgent.
+    pub time: Rc<Cell<Duration>>,
 }
 
 /// One source's answers for one version.
@@ -57,62 +73,79 @@ struct Answered {
 }
 
 impl Live {
-    pub async fn run(self) -> Infallible {
-        let program = self.outlet.borrow().program().clone();
+    pub async fn run(self, sources: Vec<Source>) -> Infallible {
         loop {
-            let is_fed = |state: &ControlState| state.derived_through(self.view).is_some();
-            let state = self.control.until(is_fed).await;
-            let first = state.derived_through(self.view).unwrap_or_default() + 1;
-            let sources = Source::all(&state, &program, &self.slices).unwrap_or_default();
-            let next = Cell::new(first);
-            let is_obsolete = |state: &ControlState| {
-                (state.derived_through(self.view)).is_none_or(|through| through >= next.get())
-                    || (sources.iter())
-                        .any(|it| it.on_error != super::source::policy_of(state, it.id))
-            };
-            // The first branch is polled first, so that the second never acts on such a state.
-            tokio::select! {
-                biased;
-                _ = self.control.until(is_obsolete) => {}
-                Err(error) = self.carry(&sources, &next) => {
-                    let view = &program.view().name;
-                    tracing::error!("cannot derive the input of {view}: {error:#}");
-                    tokio::time::sleep(timing::MAX_READ_RETRY_PAUSE).await;
-                }
-            }
+            let mut carrying = std::pin::pin!(self.carry(&sources));
+            let Err(error) = std::future::poll_fn(|context| {
+                let (started, poll) = (Instant::now(), carrying.as_mut().poll(context));
+                self.time.update(|time| {
+                    time + started.elapsed() * u32::from(!self.agenda.is_urgent.get())
+                });
+                poll
+            })
+            .await;
+            let program = self.outlet.borrow().program().clone();
+            tracing::error!(
+                "cannot derive the input of {}: {error:#}",
+                program.view().name
+            );
+            tokio::time::sleep(timing::MAX_READ_RETRY_PAUSE).await;
         }
     }
 
-    /// Sends every version from `next` on, and counts them there.
-    async fn carry(&self, sources: &[Source], next: &Cell<Version>) -> anyhow::Result<Infallible> {
-        let first = next.get();
-        let (mut asked, mut window) = (FuturesOrdered::new(), VERSIONS_ASKED);
+    /// The step after so many that are being asked for, if it may be sent.
+    fn step_after(&self, asked: usize) -> Option<(Version, Version)> {
+        let outlet = self.outlet.borrow();
+        let has_room = outlet.kept_versions() + asked < VERSIONS_UNAPPLIED
+            && outlet.kept_bytes() < BYTES_UNAPPLIED;
+        self.agenda
+            .steps
+            .borrow()
+            .get(asked)
+            .copied()
+            .filter(|_| has_room)
+    }
+
+    /// Sends every version on the agenda, and takes it off.
+    async fn carry(&self, sources: &[Source]) -> anyhow::Result<Infallible> {
+        let (mut asked, mut window, mut is_first) = (FuturesOrdered::new(), VERSIONS_ASKED, true);
         let mut intakes = Vec::from_iter(sources.iter().map(|source| self.intake(source)));
         loop {
-            while asked.len() < window {
-                let version = next.get() + asked.len() as Version;
-                asked.push_back(self.ask(sources, version, version == first));
+            while let Some(step) = self
+                .step_after(asked.len())
+                .filter(|_| asked.len() < window)
+            {
+                asked.push_back(self.ask(sources, step, std::mem::take(&mut is_first)));
             }
-            let answers = asked.next().await.unwrap_or_default();
+            let (version, answers) = tokio::select! {
+                biased;
+                Some(answers) = asked.next() => answers,
+                () = self.agenda.news.notified() => continue,
+            };
             let bytes: i64 = answers.iter().map(|it| it.backlog.bytes()).sum();
-            let behind = self.control.state().head().saturating_sub(next.get()) as usize;
+            let behind = self.agenda.steps.borrow().len();
             window = match bytes < SMALL_ANSWERS_BYTES {
                 true => behind.clamp(VERSIONS_ASKED, MAX_VERSIONS_ASKED),
                 false => VERSIONS_ASKED,
             };
-            let routing = self.route(sources, &mut intakes, answers, next.get());
-            if self.is_urgent.get() {
+            let routing = self.route(sources, &mut intakes, answers, version);
+            if self.agenda.is_urgent.get() {
                 routing.await?;
             } else {
                 let may_earn = !self.control.state().layout.has_critical();
                 self.pace.in_turn_if_long(may_earn, routing).await?;
             }
-            next.set(next.get() + 1);
+            self.agenda.steps.borrow_mut().pop_front();
         }
     }
 
     fn intake<'a>(&'a self, source: &'a Source) -> Intake<'a> {
-        Intake::new(source, &self.pace, self.endpoint.host(), &self.is_urgent)
+        Intake::new(
+            source,
+            &self.pace,
+            self.endpoint.host(),
+            &self.agenda.is_urgent,
+        )
     }
 
     /// Turns every source's answers for `version` into frames, and sends them.
@@ -127,7 +160,7 @@ impl Live {
         let drafted = self
             .pace
             .footprints()
-            .growth(self.view, self.is_urgent.get());
+            .growth(self.view, self.agenda.is_urgent.get());
         for ((source, intake), answered) in sources.iter().zip(intakes).zip(answers) {
             if let Some(questions) = &answered.step.refill {
                 *intake = self.intake(source);
@@ -155,18 +188,17 @@ impl Live {
         Ok(())
     }
 
-    /// Every source's answers for `version`, once it has been cut and may be sent.
-    async fn ask(&self, sources: &[Source], version: Version, is_first: bool) -> Vec<Answered> {
-        let is_due = |state: &ControlState| {
-            let through = state.derived_through(self.view).unwrap_or_default();
-            version <= state.head()
-                && version <= through + VERSIONS_UNAPPLIED
-                && (version <= through + 1 || self.outlet.borrow().kept_bytes() < BYTES_UNAPPLIED)
-        };
-        let state = self.control.until(is_due).await;
+    /// The version that a step leads to, and every source's answers for it.
+    async fn ask(
+        &self,
+        sources: &[Source],
+        versions: (Version, Version),
+        is_first: bool,
+    ) -> (Version, Vec<Answered>) {
+        let state = self.control.state();
         let ask = async |source: &Source| {
             // A source without a grid for the version has interrupted the dependent.
-            let Some(step) = (source.asker(&state)).and_then(|it| it.step(version, is_first))
+            let Some(step) = (source.asker(&state)).and_then(|it| it.step(versions, is_first))
             else {
                 return std::future::pending().await;
             };
@@ -176,7 +208,7 @@ impl Live {
                 dependent: self.view,
                 source: source.id,
             };
-            let backlog = (self.pace.footprints()).growth(self.view, self.is_urgent.get());
+            let backlog = (self.pace.footprints()).growth(self.view, self.agenda.is_urgent.get());
             // A refill is as large as the parts that the mergers keep, so it is no backlog.
             let refill = fetcher.answers(step.refill.as_deref().unwrap_or_default(), None);
             let changes = fetcher.answers(&step.changes, Some(&backlog));
@@ -188,6 +220,6 @@ impl Live {
                 backlog,
             }
         };
-        join_all(sources.iter().map(ask)).await
+        (versions.1, join_all(sources.iter().map(ask)).await)
     }
 }

@@ -69,6 +69,11 @@ impl Outlet {
         self.sent_bytes
     }
 
+    /// How many versions those frames are of.
+    pub fn kept_versions(&self) -> usize {
+        self.sent.len()
+    }
+
     /// Adds rows of `slice` to a draft, and returns by how many bytes it grew. The layout may change
     /// between calls, since every cell that takes the draft's version was in the layout before that
     /// version was cut.
@@ -128,9 +133,9 @@ impl Outlet {
             .map_or(0, |old| size(&old));
     }
 
-    /// Frees the frames up to `applied`, or all of them if the dependent takes none.
-    pub fn forget_through(&mut self, applied: Option<Version>) {
-        let is_needed = |version| applied.is_some_and(|applied| version > applied);
+    /// Frees the frames up to `applied`.
+    pub fn forget_through(&mut self, applied: Version) {
+        let is_needed = |version| version > applied;
         let freed = self.sent.extract_if(.., |version, _| !is_needed(*version));
         self.sent_bytes -= freed.map(|(_, frames)| size(&frames)).sum::<usize>();
         self.repeated.retain(|_, (version, ..)| is_needed(*version));

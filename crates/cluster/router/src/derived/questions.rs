@@ -48,15 +48,19 @@ impl Asker<'_> {
         Some(cells.filter_map(|cell| ask(cell, None, at(cell))).collect())
     }
 
-    /// The step from the version before to `version`, if the source has grids for both. `is_first`
-    /// says that the mergers do not hold the version before.
-    pub fn step(&self, version: Version, is_first: bool) -> Option<Step> {
+    /// The step from `since` to `version`, if the source has grids for both. `is_first`
+    /// says that the mergers do not hold `since`.
+    pub fn step(&self, (since, version): (Version, Version), is_first: bool) -> Option<Step> {
         let new = self.source.grid_at(version)?;
-        let previous = self.source.grid_at(version - 1)?;
-        let old = if new.has_baseline { new } else { previous };
-        let (before, after) = (self.sides(old, version - 1), self.sides(new, version));
+        let previous = self.source.grid_at(since)?;
+        let old = if new.has_baseline && new.from == since + 1 {
+            new
+        } else {
+            previous
+        };
+        let (before, after) = (self.sides(old, since), self.sides(new, version));
         // The old cells' baseline exists only once they have applied their first version.
-        let old_version = (version - 1).max(old.from);
+        let old_version = if old.from > since { version } else { since };
         let ask_old = self.questions(old, old_version);
         let ask_new = self.questions(new, version);
         let is_kept = |cell: CellIndex| {

@@ -1,0 +1,139 @@
+//! What follows from all of a layout's views together. It is worked out once for each layout, so that
+//! asking about one view never takes a pass over the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+
+use crate::{Deployment, Layout, Stride, Version, ViewId, is_kept};
+
+/// The place for a layout's index. A clone is empty, since layouts are cloned in order to be changed.
+#[derive(Default)]
+pub struct Indexed {
+    index: OnceLock<Index>,
+    upstream: OnceLock<BTreeMap<ViewId, Upstream>>,
+}
+
+impl Clone for Indexed {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct Index {
+    pub has_critical: bool,
+    /// The views that a critical view reads, directly or through others.
+    pub under_critical: BTreeSet<ViewId>,
+    /// See `strides.rs`.
+    pub prompt: Arc<BTreeSet<ViewId>>,
+    /// Those of them that a view which is not prompt reads.
+    pub read_in_strides: BTreeSet<ViewId>,
+    /// The dependents whose builds wait for a snapshot.
+    pub awaiting_snapshots: Vec<ViewId>,
+    /// How many views there are, apart from kept ones, and how many of those are not stopped.
+    pub named: usize,
+    pub running: usize,
+}
+
+/// All that can change the rows of the views that a dependent reads.
+#[derive(Default)]
+struct Upstream {
+    streams: Vec<u64>,
+    follows_time: bool,
+}
+
+impl Layout {
+    pub(crate) fn index(&self) -> &Index {
+        self.indexed.index.get_or_init(|| {
+            let mut index = Index::default();
+            for critical in self.views.values().filter(|it| it.options.is_critical()) {
+                index.has_critical = true;
+                (index.under_critical)
+                    .extend(self.all_sources(critical).iter().map(|it| it.view.id));
+            }
+            let is_prompt = |id: &ViewId, it: &Deployment| {
+                it.is_never_suspended() || index.under_critical.contains(id)
+            };
+            let has_prompt = |id: &ViewId| self.views.get(id).is_some_and(|it| is_prompt(id, it));
+            let mut prompt = BTreeSet::new();
+            for (id, view) in &self.views {
+                let sources = || view.view.derived_aliases().map(|(_, source)| source);
+                if is_prompt(id, view) || (is_kept(*id) && sources().all(|it| has_prompt(&it))) {
+                    prompt.insert(*id);
+                } else {
+                    index.read_in_strides.extend(sources().filter(has_prompt));
+                }
+                index
+                    .awaiting_snapshots
+                    .extend(view.awaited_snapshot().map(|_| *id));
+                index.named += usize::from(!is_kept(*id));
+                index.running += usize::from(!is_kept(*id) && !view.is_stopped());
+            }
+            Index {
+                prompt: Arc::new(prompt),
+                ..index
+            }
+        })
+    }
+
+    /// The views that the frames of a version in this stride are for.
+    pub fn framed<'a>(&'a self, stride: &'a Stride) -> impl Iterator<Item = &'a Deployment> {
+        let all = self
+            .views
+            .values()
+            .take_while(|_| stride.takers == crate::Takers::All);
+        all.chain(stride.prompt.iter().filter_map(|id| self.views.get(id)))
+    }
+
+    /// How many views would skip partial versions.
+    pub fn striders(&self) -> usize {
+        self.views.len() - self.index().prompt.len()
+    }
+
+    /// Whether `view` would take them.
+    pub fn is_prompt(&self, view: ViewId) -> bool {
+        self.index().prompt.contains(&view)
+    }
+
+    /// Whether `view` is prompt, and is read by a view that is not.
+    pub fn is_read_in_strides(&self, view: ViewId) -> bool {
+        self.index().read_in_strides.contains(&view)
+    }
+
+    /// Whether the sources of `dependent` may have changed since the version that it took before this
+    /// one. If not, no router asks them, and its cells wait for nothing from them. Every layout since the
+    /// version's cut gives the same answer, for as long as the dependent can use it.
+    pub fn is_stirred(&self, dependent: ViewId, version: Version, stride: &Stride) -> bool {
+        let upstream = self.indexed.upstream.get_or_init(|| self.find_upstream());
+        let Some(upstream) = upstream
+            .get(&dependent)
+            .filter(|_| stride.is_taken_by(dependent))
+        else {
+            return false;
+        };
+        let since = stride.before(version, dependent) + 1..=version;
+        let has_moved = |(_, id)| {
+            (self.views.get(&id))
+                .is_none_or(|it| it.grids.iter().any(|grid| since.contains(&grid.from)))
+        };
+        upstream.follows_time
+            || upstream.streams.iter().any(|stream| stride.feeds(*stream))
+            || self.views[&dependent].view.derived_aliases().any(has_moved)
+    }
+
+    fn find_upstream(&self) -> BTreeMap<ViewId, Upstream> {
+        let of = |dependent: &Deployment| {
+            let mut upstream = Upstream::default();
+            for source in self.all_sources(dependent) {
+                upstream.follows_time |= !source.view.ranges.is_empty();
+                upstream
+                    .streams
+                    .extend(source.view.logged_streams().map(|it| it.id));
+            }
+            upstream.streams.sort_unstable();
+            upstream.streams.dedup();
+            (dependent.view.id, upstream)
+        };
+        self.dependents().map(of).collect()
+    }
+}

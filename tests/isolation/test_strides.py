@@ -1,0 +1,68 @@
+"""Ordinary views take several versions at once beside a critical view, and every answer stays exact."""
+
+import signal
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from random import Random
+
+import duckdb
+
+from support.harness import Cluster, eventually
+
+QUERIES = [
+    "SELECT k, count(*), max(x) FROM s WHERE k IN ({n}, {n} + 3) GROUP BY k",
+    "SELECT k, sum(x) FROM s WHERE x BETWEEN {n} AND {n} + 9 GROUP BY k",
+    "SELECT tag, count(*) FROM s WHERE tag = 't{n}' OR tag = 't1' GROUP BY tag",
+    "SELECT k, n FROM main WHERE n > {n}",
+    "SELECT k FROM t WHERE NOT EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND x > 900 + {n})",
+]
+
+
+class Fleet:
+    """A stream, a table, a critical view and ordinary ones, with a copy in DuckDB."""
+
+    def __init__(self, cluster: Cluster, views: int) -> None:
+        self.cluster, self.random, self.copy = cluster, Random(3), duckdb.connect()
+        main = "SELECT k, count(*) AS n FROM s GROUP BY k"
+        cluster.sql("CREATE STREAM s (k INT, x INT, tag TEXT); CREATE TABLE t (k INT)")
+        cluster.sql(f"CREATE MATERIALIZED VIEW main WITH (priority = 'critical') AS {main}")
+        self.copy.execute(f"CREATE TABLE s (k INT, x INT, tag TEXT); CREATE TABLE t (k INT); CREATE VIEW main AS {main}")
+        self.queries = [QUERIES[n % len(QUERIES)].format(n=n // len(QUERIES)) for n in range(views)]
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(cluster.sql, [f"CREATE MATERIALIZED VIEW v{n} AS {it}" for n, it in enumerate(self.queries)]))
+
+    def feed(self) -> None:
+        draw = self.random.randrange
+        rows = ", ".join(f"({draw(40)}, {draw(1000)}, 't{draw(30)}')" for _ in range(200))
+        for sql in f"INSERT INTO t VALUES ({draw(40)})", f"INSERT INTO s VALUES {rows}":
+            self.cluster.sql(sql)
+            self.copy.execute(sql)
+
+    def check(self) -> bool:
+        with self.cluster.connect() as connection, connection.transaction():
+            for n, query in enumerate(self.queries):
+                rows = connection.execute(f"SELECT * FROM v{n}").fetchall()
+                assert Counter(rows) == Counter(self.copy.execute(query).fetchall()), query
+        return True
+
+
+def test_a_read_after_a_write_sees_it_although_its_view_skips_versions(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--stride-ms", 400, workers=2) as cluster:
+        fleet = Fleet(cluster, 10)
+        for _ in range(4):
+            fleet.feed()
+            assert Counter(cluster.sql("SELECT * FROM v0")) == Counter(fleet.copy.execute(fleet.queries[0]).fetchall())
+            fleet.check()
+
+
+def test_very_many_views_are_exact_and_keep_their_cells_when_a_router_is_lost(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--routers", 2, workers=2) as cluster:
+        fleet = Fleet(cluster, 130)
+        fleet.feed()
+        fleet.check()
+        fleet.feed()
+        cluster.kill("router-0", signal.SIGKILL)
+        fleet.feed()
+        eventually(lambda: cluster.sql("SELECT DISTINCT state FROM skewproof.views") == [("live",)])
+        fleet.check()
