@@ -158,8 +158,7 @@ def test_one_more_view_needs_no_log_and_survives_a_restart(tmp_path):
         fleet.check()
 
 
-def test_views_whose_input_is_trimmed_keep_their_own_cells_and_survive_a_restart(tmp_path):
-    """A shared view can be suspended for rows that none of them selects, and they could not be built again."""
+def test_views_whose_input_is_trimmed_are_shared_can_leave_and_survive_a_restart(tmp_path):
     with Cluster(tmp_path, "--checkpoint-interval-ms", 200) as cluster:
         fleet = Fleet(cluster, "WITH (retention = '1 second')")
         for owner in OWNERS[:3]:
@@ -178,9 +177,11 @@ def test_views_whose_input_is_trimmed_keep_their_own_cells_and_survive_a_restart
                 return True
 
         eventually(is_trimmed)
-        assert not any(map(fleet.is_shared, fleet.views))
-        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-            fleet.create("billing", TEMPLATES["peak"].format(owner="billing"))
+        assert all(map(fleet.is_shared, fleet.views))
+        fleet.create("billing", TEMPLATES["peak"].format(owner="billing"))
+        cluster.sql("ALTER MATERIALIZED VIEW mail SET (memory_limit = '1 GB')")
+        fleet.create("above", "SELECT MAX(peak), SUM(n) FROM billing")
+        eventually(lambda: not fleet.is_shared("mail") and not fleet.is_shared("billing"))
         fleet.feed()
         fleet.check()
         cluster.crash()
@@ -224,15 +225,24 @@ def test_a_failing_record_reaches_only_the_views_that_select_it(cluster):
     assert cluster.sql("SELECT view, count FROM skewproof.errors") == [("search", 1)]
 
 
-def test_views_of_a_recent_range_are_not_shared_if_their_stream_has_a_retention(cluster):
-    """One trimmed record from the future would keep each of them from being built by itself."""
-    cluster.sql("CREATE STREAM timed (k INT, at TIMESTAMPTZ) WITH (retention = '3 hours')")
-    for k in range(8):
-        query = f"SELECT count(*) FROM timed WHERE k = {k} AND at > now() - INTERVAL '1 hour'"
-        cluster.sql(f"CREATE MATERIALIZED VIEW timed{k} AS {query}")
-    shared = "SELECT count(shared_view) FROM skewproof.views WHERE view LIKE 'timed%'"
-    assert cluster.sql(shared) == [(0,)]
-    cluster.sql("DROP STREAM timed CASCADE")
+def test_a_view_of_a_range_leaves_with_its_own_rows_and_errors_alone(tmp_path):
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 200, workers=2) as cluster:
+        cluster.sql("CREATE STREAM timed (k INT, at FLOAT8) WITH (retention = '2 seconds')")
+        for k in range(8):
+            query = f"SELECT count(*) FROM timed WHERE k = {k} AND to_timestamp(at) > now() - INTERVAL '1 second'"
+            cluster.sql(f"CREATE MATERIALIZED VIEW timed{k} WITH (on_error = 'skip') AS {query}")
+        shared = "SELECT count(shared_view) FROM skewproof.views"
+        cluster.await_rows(shared, [(8,)])
+        cluster.sql("INSERT INTO timed VALUES (0, 1e10), (1, 1e10), (1, 1e10), (1, 1e300), (2, 1e300)")
+        saved = set()
+        eventually(lambda: saved.update(cluster.sql("SELECT min(version) FROM skewproof.checkpoints")) or len(saved) > 12)
+        errors = cluster.sql("SELECT view FROM skewproof.errors ORDER BY 1")
+        assert errors == [("timed1",), ("timed2",)]
+        for k in 0, 1:
+            cluster.sql(f"ALTER MATERIALIZED VIEW timed{k} SET (priority = 'critical')")
+        cluster.await_rows(shared, [(6,)])
+        assert [cluster.sql(f"SELECT * FROM timed{k}") for k in range(3)] == [[(1,)], [(2,)], [(0,)]]
+        assert cluster.sql("SELECT view FROM skewproof.errors ORDER BY 1") == errors
 
 
 def test_spelling_thresholds_and_a_choice_of_aggregates_do_not_keep_views_apart(cluster):

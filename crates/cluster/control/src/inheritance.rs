@@ -17,8 +17,10 @@ impl ControlState {
 
     /// Gives the deployment `heir`, which has never been built, the past of the deployment `donor`.
     pub(crate) fn inherit(&mut self, heir: ViewId, donor: ViewId) -> Option<()> {
-        let layout = self.layout.clone();
-        let (new, old) = (layout.views.get(&heir)?, layout.views.get(&donor)?);
+        let (new, old) = (
+            self.layout.views.get(&heir)?,
+            self.layout.views.get(&donor)?.clone(),
+        );
         new.view.inheritance_from(&old.view)?;
         Arc::make_mut(&mut self.checkpoints).bequeath(&old.view, heir);
         self.retention.await_too(donor, heir);

@@ -6,7 +6,9 @@
 //!
 //! A view changes its provider only at a version that the new one can answer. The old deployment
 //! stays for as long as a reader holds an earlier version, so a change never shows in any answer. If a
-//! shared view fails or is suspended, its views go back to deployments of their own.
+//! shared view fails or is suspended, its views go back to deployments of their own. Where the log may
+//! no longer have a view's input, that deployment [inherits](crate::ControlState::donor) the shared view's
+//! checkpoints, and keeps the rows that have its constants.
 //!
 //! The gateway that compiles a definition chooses what is shared, and logs a [`SharingChange`].
 
@@ -37,6 +39,9 @@ pub struct Instance {
     pub wanted: ViewId,
     /// Whether a shared view has failed it, after which it is not shared again.
     pub was_failed: bool,
+    /// Whether it can be built from the checkpoints of any shared view of its template.
+    #[serde(default)]
+    pub can_inherit: bool,
 }
 
 /// What a definition does to the sharing of views.
@@ -58,6 +63,9 @@ pub struct NewInstance {
     pub family: Family,
     /// Its value for each parameter.
     pub constants: Vec<Value>,
+    /// See [`Instance::can_inherit`].
+    #[serde(default)]
+    pub can_inherit: bool,
     /// What it is read from.
     pub provider: Provider,
 }
@@ -199,6 +207,7 @@ impl ControlState {
             providers: Vec::new(),
             wanted,
             was_failed: false,
+            can_inherit: new.can_inherit,
         };
         Arc::make_mut(&mut self.sharing)
             .0
@@ -251,15 +260,45 @@ impl ControlState {
         });
         let changed: Vec<_> = changed.collect();
         if !changed.is_empty() {
+            for (view, _) in changed.iter().filter(|(view, it)| it.wanted == *view) {
+                self.leave(*view);
+            }
             Arc::make_mut(&mut self.sharing).0.extend(changed);
             self.deploy();
         }
+    }
+
+    /// Gives a view that is read from a shared view a deployment with that one's past, if it may need it.
+    fn leave(&mut self, view: ViewId) -> Option<()> {
+        let donor = self
+            .donor(view)
+            .filter(|_| !self.layout.views.contains_key(&view))?;
+        let (donor, definition) = (
+            donor.view.id,
+            self.catalog.views().find(|it| it.id == view)?.clone(),
+        );
+        let is_kept = (definition.logged_streams())
+            .all(|it| it.retention_micros.or(it.past.kept_since_micros).is_none());
+        if is_kept && !self.retention.may_have_lost(&definition) {
+            return None;
+        }
+        let deployment = Deployment::new(definition, self.catalog.options(view));
+        self.edit_layout().views.insert(view, deployment);
+        self.inherit(view, donor)
     }
 
     /// Makes the layout have a deployment for exactly the providers that are used or wanted,
     /// and for the views that are replacing others or have just been replaced.
     /// Kept views stay for as long as their sources do.
     pub(crate) fn deploy(&mut self) {
+        let leaving = self
+            .sharing
+            .0
+            .iter()
+            .filter(|(view, it)| it.wanted == **view && it.provider() != Some(**view));
+        for view in Vec::from_iter(leaving.map(|(view, _)| *view)) {
+            self.leave(view);
+        }
         let catalog = self.catalog.clone();
         let mut needed = BTreeSet::from_iter(self.replacing.retired());
         for view in catalog.views().chain(catalog.pending_views()) {
@@ -310,7 +349,8 @@ impl Instance {
         let deployment = |id| state.layout.views.get(&id);
         // No other provider could be built, so readers wait until this one is back.
         let is_only_record = |id| {
-            deployment(id).is_some_and(|it| state.retention.may_have_lost(&it.view))
+            !self.can_inherit
+                && deployment(id).is_some_and(|it| state.retention.may_have_lost(&it.view))
                 && state.checkpoints.newest(Subject::View(id)).is_some()
         };
         let has_failed =

@@ -23,13 +23,25 @@ const FEWEST_OTHERWISE: usize = 8;
 
 /// The change that goes with a definition, which leads to the catalog `next` and creates `new`, if anything.
 pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> SharingChange {
-    let shareable = shared_options(next);
+    let template = contain(|| Ok(new.and_then(View::template))).unwrap_or_default();
+    let can_inherit = new
+        .zip(template.as_ref())
+        .is_some_and(|(view, (template, _))| {
+            (view.shared(&template.0.lifted, std::iter::empty()))
+                .is_some_and(|it| view.inheritance_from(&it).is_some())
+        });
+    let shareable = shared_options(next, |view| {
+        state
+            .instances()
+            .get(&view)
+            .map_or(can_inherit, |it| it.can_inherit)
+    });
     let leaving = state.instances().iter().filter(|(view, it)| {
         it.wanted != **view
             && shareable.get(view) != state.layout.views.get(&it.wanted).map(|it| &it.options)
     });
     let instance = |view: &View| {
-        let (template, constants) = view.template()?;
+        let (template, constants) = template?;
         let relative = (state.instances().iter()).find(|(_, it)| it.template == template);
         let shared =
             relative.and_then(|(_, it)| find_shared_view(state, &shareable, it, view, &constants));
@@ -37,6 +49,7 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
             view: view.id,
             family: relative.map_or(Family::New(template), |(id, _)| Family::Of(*id)),
             constants,
+            can_inherit,
             provider: shared.unwrap_or(Provider::Own),
         })
     };
@@ -48,13 +61,17 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
 
 /// For each view that may be read from a shared view, the options which that one must have. A view
 /// that other views read is left out, since only its own cells can give them its changes. So is one
-/// whose input may be trimmed, since it might then never go back to cells of its own. A recent range
-/// does not help: one trimmed record from the future is enough to refuse the view's build.
-fn shared_options(catalog: &Catalog) -> BTreeMap<ViewId, ViewOptions> {
+/// whose input may be trimmed, unless it `can_inherit` a shared view's checkpoints: it might otherwise never
+/// go back to cells of its own.
+fn shared_options(
+    catalog: &Catalog,
+    can_inherit: impl Fn(ViewId) -> bool,
+) -> BTreeMap<ViewId, ViewOptions> {
     let readers = catalog.views().chain(catalog.pending_views());
     let sources: BTreeSet<_> = readers.flat_map(|view| view.sources()).collect();
     let is_kept = |view: &View| view.inputs().all(|it| it.stream.retention_micros.is_none());
-    let views = (catalog.views()).filter(|view| !sources.contains(&view.id) && is_kept(view));
+    let views = (catalog.views())
+        .filter(|view| !sources.contains(&view.id) && (is_kept(view) || can_inherit(view.id)));
     (views.filter_map(|view| Some((view.id, catalog.options(view.id).shared()?)))).collect()
 }
 
@@ -98,6 +115,7 @@ fn find_shared_view(
         name: format!("shared#{}", view.id),
         ..view.shared(&lifted, others.map(|it| &**it))?
     });
+    state.check_rebuildable(&shared).ok()?;
     try_view(&shared).ok()?;
     let peers = peers.into_keys().copied().collect();
     Some(Provider::New {

@@ -40,9 +40,23 @@ impl Program {
             })
         };
         let rows = Vec::from_iter((0..saved.columns.len()).filter(passes));
+        let in_scope = |row: &crate::failed::FailedRow| {
+            let mut row = row.clone();
+            let (scope, mut values) = (
+                std::mem::take(&mut row.kind.scope).0,
+                vec![skewproof_query::Value::Null; donor.variables.len()],
+            );
+            let filter = bequest.filter.as_ref().filter(|_| !scope.is_empty());
+            for (key, value) in scope {
+                values[donor.keys.get(key)?.as_column()?] = value;
+            }
+            filter
+                .is_none_or(|it| it.eval(&values).is_ok_and(|it| it.is_true()))
+                .then_some(row)
+        };
         let mut inputs = Inputs {
             boxes: saved.boxes.clone(),
-            failed: saved.failed.clone(),
+            failed: saved.failed.iter().filter_map(in_scope).collect(),
             ..Inputs::new(&self.inputs[alias], alias, 0)
         };
         let (old, new, had) = (

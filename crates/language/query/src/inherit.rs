@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Argument, Expr, Function, Operator, Stream, Variable, View};
+use crate::{Argument, ColumnTest, Expr, Function, Operator, Stream, Variable, View};
 
 /// How the rows of one alias follow from those of an alias of another view, the *donor*.
 #[derive(Debug)]
@@ -79,7 +79,10 @@ impl<'a> Kept<'a> {
                 .filter
                 .iter()
                 .flat_map(Expr::conjuncts)
-                .map(own)
+                .map(|it| {
+                    ColumnTest::of(it)
+                        .map_or_else(|| own(it), |it| by_slot(&it.to_expr(), &alias.stream))
+                })
                 .collect(),
             bindings: alias
                 .bindings
@@ -192,9 +195,12 @@ impl View {
         }
         let (now, then) = (new.fallible(), old.fallible());
         let covers = |all: &Vec<&Expr>, some: &Vec<&Expr>| some.iter().all(|it| all.contains(it));
+        // A shared view counts its failed records under their lifted values.
+        let is_scoped = (filter.iter().flat_map(Expr::columns))
+            .all(|it| donor.lifted_variables().contains(&it));
         let fails_alike = now[0] == then[0]
             && (now.iter().zip(&then)).all(|(a, b)| covers(a, b) && covers(b, a))
-            && (filter.is_empty() && donor.lifted.is_empty() || now.iter().all(Vec::is_empty));
+            && (is_scoped || now.iter().all(Vec::is_empty));
         (is_within && fails_alike).then_some(Bequest {
             alias,
             aggregates: aggregates.collect::<Option<_>>()?,

@@ -62,6 +62,8 @@ pub enum Scenario {
     Unions,
     /// Several of the others, with views that take many versions at once.
     Strides,
+    /// [`Scenario::Sharing`], or the same without faults, over streams that have a short retention.
+    TrimmedSharing,
     /// Views join tables, and streams that have different retentions, while plans change and nothing fails.
     CalmTables,
     /// The same under any fault.
@@ -137,6 +139,10 @@ impl Run {
         let scenario = if scenario == Scenario::WorkerThreads {
             setup.worker_threads = &[1, 2, 3, 3];
             WITH_WORKER_THREADS[seed as usize % WITH_WORKER_THREADS.len()]
+        } else if scenario == Scenario::TrimmedSharing {
+            setup.inputs = [Input::Stream(Some(random.millis(2000..5000))); 3];
+            setup.policy.stride = random.chance(0.3).then(|| random.millis(30..700));
+            random.pick(&[Scenario::Sharing, Scenario::CalmSharing])
         } else if scenario == Scenario::Strides {
             setup.policy.stride = Some(random.millis(30..700));
             WITH_STRIDES[seed as usize % WITH_STRIDES.len()]
@@ -296,7 +302,9 @@ impl Run {
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
-            Scenario::WorkerThreads | Scenario::Strides => unreachable!("it stands for another"),
+            Scenario::WorkerThreads | Scenario::Strides | Scenario::TrimmedSharing => {
+                unreachable!("it stands for another")
+            }
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);

@@ -110,6 +110,8 @@ fn every_version_is_exact_while_views_move_to_and_from_shared_views() {
     ];
     assert_covers(&run(Scenario::CalmSharing, 0..12), &events);
     assert_covers(&run(Scenario::Sharing, 0..24), &events);
+    let trimmed = ["views read from shared views", "runs with trimmed input"];
+    assert_covers(&run(Scenario::TrimmedSharing, 0..24), &trimmed);
 }
 
 #[test]
