@@ -114,6 +114,7 @@ def test_a_views_rows_keep_the_sign_of_zero(tmp_path: Path, kind: str) -> None:
         for n, query in enumerate(VIEWS_OF_ZEROS):
             cluster.sql(f"CREATE MATERIALIZED VIEW signs_{n} AS {query}")
         check()
+        assert cluster.sql("SELECT max(f)::text FROM signs_3") == [("-0",)]
         assert cluster.sql("SELECT count(*) FROM signs_0 WHERE f = 0") == [(5,)]
         assert cluster.sql("SELECT count(*) FROM signs_0 WHERE atan2(f, -1) < -3") == [(3,)]
         [(written,)] = cluster.sql("SELECT current_version()")

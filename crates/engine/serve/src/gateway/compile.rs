@@ -66,10 +66,9 @@ fn direction(key: &SortKey) -> Direction {
     }
 }
 
-/// Rewrites an expression over the view's columns as one over its group keys and aggregates, which
-/// has equal values.
+/// Rewrites an expression over the view's columns as one over its group keys and aggregates.
 pub(super) fn unfold(view: &View, expr: &Expr) -> Expr {
-    (expr.substitute(&mut |column, _| view.outputs[column].clone())).for_comparing()
+    expr.substitute(&mut |column, _| view.outputs[column].clone())
 }
 
 pub(super) fn needs_only_keys(view: &View, expr: &Expr) -> bool {
@@ -87,7 +86,7 @@ fn split_filter(selection: &Selection, search: &mut Search) -> Vec<Expr> {
         having.partition(|condition| !failing_keys(view, condition).is_empty());
     let mut slices = Slices::everything();
     for conjunct in selection.filter.iter().flat_map(Expr::conjuncts) {
-        let unfolded = unfold(view, conjunct);
+        let unfolded = unfold(view, conjunct).for_comparing();
         let widened = or_failed(view, &unfolded);
         let admitted = widened.as_ref().unwrap_or(&unfolded);
         let is_exact = slices.narrow(view, admitted);
@@ -174,7 +173,7 @@ fn lead_of_order(selection: &Selection) -> Vec<Lead> {
     let mut leads = Vec::new();
     let mut has_aggregate = false;
     for key in &selection.order {
-        let (term, direction) = (unfold(view, &key.expr), direction(key));
+        let (term, direction) = (unfold(view, &key.expr).for_comparing(), direction(key));
         match term
             .as_column()
             .and_then(|column| column.checked_sub(view.group_keys))
