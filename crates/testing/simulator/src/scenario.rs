@@ -139,15 +139,8 @@ impl Run {
         let scenario = if scenario == Scenario::WorkerThreads {
             setup.worker_threads = &[1, 2, 3, 3];
             WITH_WORKER_THREADS[seed as usize % WITH_WORKER_THREADS.len()]
-        } else if scenario == Scenario::TrimmedSharing {
-            setup.inputs = [Input::Stream(Some(random.millis(2000..5000))); 3];
-            setup.policy.stride = random.chance(0.3).then(|| random.millis(30..700));
-            random.pick(&[Scenario::Sharing, Scenario::CalmSharing])
-        } else if scenario == Scenario::Strides {
-            setup.policy.stride = Some(random.millis(30..700));
-            WITH_STRIDES[seed as usize % WITH_STRIDES.len()]
         } else {
-            scenario
+            crate::strides::prepare(scenario, seed, &mut setup, &random)
         };
         setup.unions = scenario == Scenario::Unions;
         // Only its views differ.
@@ -227,9 +220,7 @@ impl Run {
 
     /// Returns how long the cluster took to recover.
     pub async fn play(&self) -> Outcome<Duration> {
-        let Self {
-            clients, random, ..
-        } = self;
+        let (clients, random) = (&self.clients, &self.random);
         if self.scenario == Scenario::Succession {
             succession::replace_another_cluster(&self.world, &self.setup, random).await;
         }
@@ -257,13 +248,7 @@ impl Run {
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
         spawn_local(clients.clone().forget_lost_views());
         let duration = self.setup.duration;
-        if self.setup.policy.stride.is_some() {
-            spawn_local(crate::strides::change_priorities(
-                clients.clone(),
-                random.fork(),
-                tokio::time::Instant::now() + duration,
-            ));
-        }
+        crate::strides::meddle(clients, &self.setup, random);
         let work = spawn_local(work(clients.clone(), random.within(0..3), duration));
         let nemesis = Nemesis::new(clients, random.fork(), duration);
         match self.scenario {
@@ -302,9 +287,8 @@ impl Run {
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
-            Scenario::WorkerThreads | Scenario::Strides | Scenario::TrimmedSharing => {
-                unreachable!("it stands for another")
-            }
+            Scenario::WorkerThreads => unreachable!("it stands for another"),
+            Scenario::Strides | Scenario::TrimmedSharing => unreachable!("so do they"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
                 return Ok(Duration::ZERO);
@@ -509,17 +493,3 @@ async fn work(clients: Clients, late_views: usize, duration: Duration) {
     let defining = (0..late_views).map(|n| clients.create_late_view(format!("late{n}"), duration));
     join(join_all(producing), join_all(defining)).await;
 }
-
-/// What [`Scenario::Strides`] plays, by the seed.
-const WITH_STRIDES: [Scenario; 10] = [
-    Scenario::Faults,
-    Scenario::CalmChains,
-    Scenario::Chains,
-    Scenario::Tables,
-    Scenario::Sharing,
-    Scenario::Expiry,
-    Scenario::Calm,
-    Scenario::Polling,
-    Scenario::CalmTables,
-    Scenario::Replicas,
-];
