@@ -235,7 +235,9 @@ def test_a_view_of_a_range_leaves_with_its_own_rows_and_errors_alone(tmp_path):
         cluster.await_rows(shared, [(8,)])
         cluster.sql("INSERT INTO timed VALUES (0, 1e10), (1, 1e10), (1, 1e10), (1, 1e300), (2, 1e300)")
         saved = set()
-        eventually(lambda: saved.update(cluster.sql("SELECT min(version) FROM skewproof.checkpoints")) or len(saved) > 12)
+        while len(saved) <= 12:
+            cluster.sql("INSERT INTO timed VALUES (9, 0)")
+            saved.update(cluster.sql("SELECT min(version) FROM skewproof.checkpoints"))
         errors = cluster.sql("SELECT view FROM skewproof.errors ORDER BY 1")
         assert errors == [("timed1",), ("timed2",)]
         for k in 0, 1:
