@@ -87,6 +87,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
 - [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
 - [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
+- [A console that does not mislead](honest-console.md): when a feed counts as stopped, who remembers a dead node, and where names come from.
 - [One open request for all of a producer's batches](ingest-channels.md): channels, and why they gained less than their system calls promised.
 - [Whose sequence numbers](whose-numbers.md): numbers for each user, records without numbers, and freeing a dropped stream's producers.
 - [Waiting for visibility](waiting-for-visibility.md): how `wait=visible` and `INSERT` know that reads will see their records.

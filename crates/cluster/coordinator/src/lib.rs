@@ -24,6 +24,7 @@ mod cuts;
 mod decider;
 mod endings;
 mod gauges;
+mod gone;
 mod held_input;
 mod histories;
 mod inventory;

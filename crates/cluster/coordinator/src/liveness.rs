@@ -30,12 +30,14 @@ use std::time::Duration;
 use skewproof_control::{ControlState, Member, Node, Role, Version, ViewId, WorkerId, timing};
 use skewproof_net::{Heartbeat, NodeReport, Usage};
 
+use crate::gone::Roll;
 use crate::links::Links;
 use crate::starvation::Starvation;
 use crate::store_access::StoreAccess;
 
 #[derive(Default)]
 pub struct Liveness {
+    pub roll: Roll,
     pub now: Duration,
     pub links: Links,
     pub store_access: StoreAccess,
@@ -169,6 +171,9 @@ impl Liveness {
             .count();
         self.most_are_silent = silent > 1 && silent * 2 > members.len();
         self.starvation.review(now);
+        let mut roll = std::mem::take(&mut self.roll);
+        roll.call(state, self);
+        self.roll = roll;
         let is_held_up = |member: &&Member| {
             let heard = self.heard.get(&member.node);
             heard.is_some_and(|heard| heard.at > heard.ticked_at + timing::SUSPECT_AFTER)

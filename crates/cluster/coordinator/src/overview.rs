@@ -31,6 +31,9 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
         damage: damage(liveness),
         ..Status::default()
     };
+    let listed = BTreeSet::from_iter(liveness.all().map(|(node, _)| &*node.name));
+    let gone = liveness.roll.gone(liveness.now);
+    status.gone = gone.filter(|it| !listed.contains(&*it.node)).collect();
     let living = liveness
         .all()
         .map(|(node, _)| node)

@@ -46,7 +46,7 @@ pub use parcel::{for_process, only_for};
 pub use patch::{Patch, Patched};
 pub use peers::{LinkTest, SilentPeer};
 pub use status::{
-    Admission, CheckpointStatus, CopyProgress, Copying, NodeStatus, PlanStatus, Status,
+    Admission, CheckpointStatus, CopyProgress, Copying, GoneNode, NodeStatus, PlanStatus, Status,
     StreamReport, ViewStatus, WorkerStatus,
 };
 pub use tcp::{Outbound, listen};

@@ -15,6 +15,8 @@ use skewproof_log::Damage;
 pub struct Status {
     /// Every node that has been heard from lately.
     pub nodes: Vec<NodeStatus>,
+    /// The others that were heard from in the last day, unless they were drained.
+    pub gone: Vec<GoneNode>,
     /// One entry for each worker and view.
     pub workers: Vec<WorkerStatus>,
     /// One entry for each view, by its id.
@@ -27,6 +29,15 @@ pub struct Status {
     pub damage: Vec<Damage>,
     /// One entry for the duplicate filters, and one for each view.
     pub checkpoints: Vec<CheckpointStatus>,
+}
+
+/// A node that has long been silent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GoneNode {
+    /// Its name.
+    pub node: String,
+    /// The time since it was heard.
+    pub seconds: f64,
 }
 
 /// The newest checkpoint of a view, or of the input partitions' duplicate filters.

@@ -3,6 +3,7 @@
 import { byId } from "./show.js";
 
 const RETRY_MS = 1000;
+const MAX_ROWS = 10_000;
 /** The gateway writes something at least every 15 s. */
 const DEAD_AFTER_MS = 20_000;
 
@@ -31,8 +32,12 @@ export async function request(path, options) {
     dialog.showModal();
   }
   const body = await response.json().catch(() => ({}));
-  throw new Error(body.error ?? `status ${response.status}`);
+  throw Object.assign(new Error(body.error ?? `status ${response.status}`), { status: response.status });
 }
+
+export const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
+export const literal = (value) => `'${String(value).replaceAll("'", "''")}'`;
+export const select = async (sql, signal) => (await request("v1/sql", { method: "POST", body: sql, signal })).json();
 
 /** Parses JSON but leaves numbers as text, because a BIGINT can have more digits than a double. */
 function parseExactly(json) {
@@ -58,6 +63,10 @@ export class Subscription {
     if (sql) this.#keepReading(sql, this.#following.signal);
   }
 
+  get sql() {
+    return this.#sql;
+  }
+
   /** The seconds since the last version came. */
   silence() {
     return this.#sql ? now() - this.#heardAt : 0;
@@ -69,6 +78,7 @@ export class Subscription {
         if (!isSigningIn()) await this.#read(sql, signal);
       } catch (error) {
         if (!signal.aborted) this.error = error.message;
+        if (error instanceof RangeError) return;
       }
       await pause(RETRY_MS);
     }
@@ -82,11 +92,12 @@ export class Subscription {
       if (error) throw new Error(error);
       if (row) {
         const key = JSON.stringify(row);
-        const copies = [...(bag.get(key) ?? [])];
+        const copies = bag.get(key) ?? [];
         if (diff > 0) copies.push(row);
         else copies.pop();
         if (copies.length) bag.set(key, copies);
         else bag.delete(key);
+        if (bag.size > MAX_ROWS || copies.length > MAX_ROWS) throw new RangeError(`Over ${MAX_ROWS} rows: add a LIMIT.`);
       } else {
         [this.rows, this.error, this.#heardAt] = [[...bag.values()].flat(), null, now()];
       }

@@ -2,7 +2,8 @@
 //
 // Colour is load relative to the mean, so an even grid looks the same at any rate.
 
-import { SPAN_SECONDS, byId, bytes, colour, compact, counted, duration, easel, element, note, show } from "./show.js";
+import { keyText, learn } from "./names.js";
+import { SPAN_SECONDS, byId, bytes, colour, compact, counted, duration, easel, element, note, show, steady } from "./show.js";
 
 /** From idle, through the mean, to twice the mean. */
 const SCALE = [[24, 34, 50], [27, 72, 98], [33, 118, 122], [226, 178, 84], [255, 100, 84]];
@@ -32,19 +33,23 @@ export function draw(view, samples) {
   const name = (key) => `${key.variable} = ${key.value}`;
   const marked = view.hot_keys.find((key) => name(key) === chosen) ?? view.hot_keys[0];
   const hotKey = (key) => {
+    learn(key.variable, [key.value]);
     const onclick = () => {
       chosen = name(key);
       draw(view, samples);
     };
     return element("button", { class: "row", "aria-pressed": key === marked, title: name(key), onclick },
-      element("span", {}, key === marked ? "● " : "", name(key)),
+      element("span", {}, key === marked ? "● " : "", `${key.variable} = ${keyText(key.variable, key.value)}`),
       element("span", { class: "note" }, `${compact(key.records_per_second)}/s`),
       element("span", {}, counted(key.cells.length, "cell")));
   };
-  show(byId("hot-keys"), view.hot_keys.length ? view.hot_keys.map(hotKey) : note("No value is being spread."));
-  show(byId("hot-count"), view.hot_key_count ? `${view.hot_key_count} spread; ● marks the cells of one` : "");
-  show(byId("migrations"), view.migrations.map(migration));
+  const listed = steady(byId("hot-keys"), view.hot_keys, name);
+  const part = listed.length < view.hot_key_count ? `the hottest ${listed.length} of ` : "";
+  show(byId("hot-keys"), listed.length ? listed.map(hotKey) : note("No value is being spread."));
+  show(byId("hot-count"), view.hot_key_count ? `${part}${view.hot_key_count} spread; ● marks the cells of one` : "");
+  show(byId("migrations"), steady(byId("migrations"), view.migrations, ({ started_at }) => started_at).map(migration));
   drawCells(view, loads(samples.at(-1), view), new Set(marked?.cells));
+  if (!samples.length) show(byId("imbalance"), "Measuring…");
   drawHistory(view, samples);
 }
 

@@ -1,87 +1,40 @@
-// Whether results are fresh and if not why, staleness over time, and the nodes.
+// The cluster's main figures, its staleness over time, its views' errors, and its nodes.
 
-import { SPAN_SECONDS, byId, bytes, colour, compact, counted, duration, easel, element, show, table, whole } from "./show.js";
-import { problems } from "./streams.js";
-import { problems as viewProblems } from "./views.js";
+import { SPAN_SECONDS, byId, bytes, colour, compact, compareTexts, counted, duration } from "./show.js";
+import { easel, element, show, steady, table, whole } from "./show.js";
 
 /** What a healthy cluster promises. */
-const FRESH_SECONDS = 2;
-const PROBLEMS_SHOWN = 3;
+export const FRESH_SECONDS = 2;
 const TONES = { up: "good", standby: "good", silent: "error", "cut off": "error" };
 
-const isDown = (node) => TONES[node.state] === "error";
-const sentence = (text) => `${text[0].toUpperCase()}${text.slice(1)}.`;
+export const isDown = (node) => TONES[node.state] === "error";
 
-function names(nodes) {
-  const first = nodes.slice(0, 3).map(({ node }) => node).join(", ");
-  return nodes.length > 3 ? `${first} and ${nodes.length - 3} more` : first;
+/** The nodes that have long been silent, unless this browser's user has said since that they are gone for good. */
+export const missing = ({ gone, time }) => gone.filter(({ node, seconds }) => !(localStorage[`gone ${node}`] > time - seconds));
+
+function drawFigures(values) {
+  const figure = (name, index) => element("div", {}, element("dt", {}, name), element("dd", {}, values[index] || "–"));
+  show(byId("figures"), ["events/s", "staleness", "version", "workers"].map(figure));
 }
 
-/** What is wrong with the cluster. If results are stale, also what they are waiting for. */
-function causes(status, stale) {
-  const { nodes, version } = status;
-  const found = [];
-  if (status.trouble) found.push(status.trouble);
-  if (!status.coordinated) found.push("no coordinator answers");
-  if (nodes.some(isDown)) found.push(`silent or cut off: ${names(nodes.filter(isDown))}`);
-  const failing = status.views.filter((view) => view.errors.length && view.on_error === "fail");
-  if (failing.length) found.push(`errors may fail reads of ${names(failing.map(({ name }) => ({ node: name })))}`);
-  found.push(...viewProblems(status.views).slice(0, PROBLEMS_SHOWN));
-  if (!stale) return found;
-  if (status.staleness_seconds <= FRESH_SECONDS) {
-    return found.length ? found : ["the cluster keeps up, but this page's query or connection is slow"];
-  }
-  if (status.version_age_seconds > FRESH_SECONDS) {
-    found.push(`no version has been logged for ${duration(status.version_age_seconds)}`);
-  }
-  const working = nodes.filter((node) => ["worker", "router"].includes(node.role) && node.state === "up");
-  const [slowest] = working.sort((a, b) => a.version - b.version);
-  if (slowest?.version < version && !nodes.some(isDown)) {
-    found.push(`the slowest node is ${slowest.node}, ${counted(version - slowest.version, "version")} behind`);
-  }
-  return found.length ? found : ["saved records are waiting for a router"];
+/** Takes away the figures that would say that all is well, when nothing is known. */
+export function drawOutage() {
+  drawFigures([]);
+  drawNodes({ nodes: [], gone: [] });
 }
 
-/** The page's class and the badge's text. Fresh results are not enough: the input must be well too. */
-function badge(stale, input) {
-  if (stale) return ["stale", "Stale"];
-  if (input.some(({ failing }) => failing)) return ["failing", "Source failing"];
-  return input.length ? ["warning", "Check input"] : ["live", "Live"];
-}
-
-/** `outage` is why the gateway gave no status, and `delay` is the dashboard's. */
-export function drawVerdict(status, outage, { silence, error }) {
-  const age = Math.max(silence, status?.staleness_seconds ?? 0);
-  const stale = Boolean(outage || error) || age > FRESH_SECONDS;
-  if (!status && !stale) return;
-  const reasons = outage
-    ? [`this gateway gives no status (${outage}), so nothing here is current`]
-    : [...(error ? [`the subscription failed: ${error}`] : []), ...causes(status, stale && !error)];
-  const lead = age > FRESH_SECONDS ? `Results are ${duration(age)} old. ` : "Results are stale. ";
-  const input = outage ? [] : problems(status?.streams ?? []);
-  reasons.push(...input.slice(0, PROBLEMS_SHOWN).map(({ text }) => text));
-  if (input.length > PROBLEMS_SHOWN) reasons.push("the table of streams has more");
-  const [tone, verdict] = badge(stale, input);
-  document.body.className = tone;
-  show(byId("verdict"), verdict);
-  show(byId("reasons"), stale && element("b", {}, lead), reasons.map(sentence).join(" "));
-  byId("reasons").hidden = !reasons.length;
-}
-
-export function draw(status, samples) {
+export function draw(status, view, samples) {
   const last = samples.at(-1);
   const workers = status.nodes.filter((node) => node.role === "worker" && node.state === "up");
-  const figures = {
-    "events/s": last && status.coordinated ? compact(last.saved) : "–",
-    staleness: `≤ ${duration(last?.staleness ?? status.staleness_seconds)}`,
-    version: whole(status.version),
-    workers: status.coordinated ? whole(workers.length) : "–",
-  };
-  const figure = ([name, value]) => element("div", {}, element("dt", {}, name), element("dd", {}, value));
-  show(byId("figures"), Object.entries(figures).map(figure));
-  drawNodes(status.nodes, last);
+  drawFigures([
+    last && status.coordinated && compact(last.saved),
+    view?.cells.length !== 0 && `≤ ${duration(last?.staleness ?? status.staleness_seconds)}`,
+    whole(status.version),
+    status.coordinated && whole(workers.length),
+  ]);
+  drawNodes(status, last);
   drawStaleness(samples);
-  drawErrors(status.views);
+  drawErrors(status.views.toSorted((a, b) => (b === view) - (a === view)));
 }
 
 function drawErrors(views) {
@@ -100,17 +53,26 @@ function drawErrors(views) {
   byId("error-panel").hidden = !rows.length;
 }
 
-function drawNodes(nodes, sample) {
+function drawNodes(status, sample) {
+  const { nodes, version_age_seconds: pause } = status;
   const isWell = (node) => TONES[node.state] === "good";
-  const order = new Intl.Collator("en", { numeric: true }).compare;
-  const rows = nodes.toSorted((a, b) => isWell(a) - isWell(b) || order(a.node, b.node)).map((node) => [
+  const sorted = nodes.toSorted((a, b) => isWell(a) - isWell(b) || compareTexts(a.node, b.node));
+  const gone = missing(status).map(({ node, seconds }) => [
+    node,
+    element("span", { class: "error" }, `silent for ${duration(seconds)}`),
+    "",
+    element("button", { onclick: () => (localStorage[`gone ${node}`] = status.time) }, "Forget"),
+  ]);
+  const rows = steady(byId("nodes"), sorted, ({ node }) => node).map((node) => [
     node.node,
     element("span", { class: TONES[node.state] ?? "warm" }, node.state),
     `${Math.round(100 * (sample?.cores.get(node.node) ?? 0))}%`,
     bytes(node.memory_bytes),
   ]);
-  show(byId("nodes"), table(["node", "state", "CPU", "memory"], rows));
-  show(byId("node-count"), nodes.length ? `${nodes.filter(isWell).length} of ${nodes.length} well` : "unknown");
+  show(byId("nodes"), table(["node", "state", "CPU", "memory"], [...gone, ...rows]));
+  const count = `${nodes.filter(isWell).length} of ${nodes.length + gone.length} up`;
+  const caveat = pause > FRESH_SECONDS ? `, but no version for ${duration(pause)}` : "";
+  show(byId("node-count"), nodes.length ? count + caveat : "unknown");
 }
 
 function drawStaleness(samples) {

@@ -1,19 +1,22 @@
 // Polls the cluster's status, turns its counters into rates, and has each panel draw itself.
 
+import { chosen, viewLink } from "./address.js";
 import { isSigningIn, pause, request } from "./api.js";
 import * as dashboard from "./dashboard.js";
+import * as definition from "./definition.js";
 import * as grid from "./grid.js";
 import * as health from "./health.js";
 import { SPAN_SECONDS, byId, element, show } from "./show.js";
-import "./sql.js";
+import * as sql from "./sql.js";
 import * as streams from "./streams.js";
+import * as verdict from "./verdict.js";
 import * as viewCosts from "./views.js";
 
 const POLL_MS = 1000;
 const DRAW_MS = 250;
 const PATIENCE_MS = 4000;
 
-let status;
+let status, view;
 /** Why the last poll failed, if it did. */
 let outage;
 /** What happened between each two polls, oldest first. */
@@ -47,6 +50,7 @@ async function poll() {
     next = await (await request("v1/status", { signal: AbortSignal.timeout(PATIENCE_MS) })).json();
   } catch (error) {
     outage = error.message;
+    health.drawOutage();
     return;
   }
   if (status && next.time > status.time) samples.push(sample(status, next));
@@ -55,16 +59,26 @@ async function poll() {
   draw();
 }
 
-/** The view is named in the address, so that it can be bookmarked. */
+/** The view that the address names. Without one it is the oldest critical view, or else the oldest that is no table. */
+function choose(views) {
+  const own = views.filter((it) => !it.is_table && !it.is_inner);
+  const wanted = chosen().view;
+  const named = views.find(({ name }) => name === wanted);
+  const shown = named ?? own.find((it) => it.is_critical) ?? own[0] ?? views[0];
+  byId("unknown-view").hidden = !wanted || Boolean(named);
+  show(byId("unknown-view"), `There is no view called ${wanted}.`, Boolean(shown) && ` This is ${shown.name}.`);
+  return shown;
+}
+
 function draw() {
-  if (!status) return;
-  const wanted = new URLSearchParams(location.hash.slice(1)).get("view");
-  const view = status.views.find(({ name }) => name === wanted) ?? status.views[0];
+  if (!status || outage) return;
+  view = choose(status.views);
   show(byId("view"), status.views.map(({ name }) => element("option", { value: name }, name)));
   if (byId("view").value !== view?.name) byId("view").value = view?.name;
+  definition.draw(view, status);
   dashboard.setView(view);
   grid.draw(view, samples);
-  health.draw(status, samples);
+  health.draw(status, view, samples);
   viewCosts.draw(status.views);
   viewCosts.drawConnections(status.connections);
   streams.draw(status.streams);
@@ -72,10 +86,11 @@ function draw() {
 
 function drawLive() {
   if (status) dashboard.draw();
-  health.drawVerdict(status, outage, dashboard.delay());
+  sql.draw();
+  verdict.draw(status, view, outage, dashboard.delay());
 }
 
-byId("view").onchange = (event) => (location.hash = new URLSearchParams({ view: event.target.value }));
+byId("view").onchange = (event) => (location.hash = viewLink(event.target.value));
 window.onhashchange = window.onresize = draw;
 document.onvisibilitychange = drawLive;
 setInterval(drawLive, DRAW_MS);

@@ -52,6 +52,27 @@ export function table(columns, rows) {
   return element("table", {}, heading, rows.map((row) => element("tr", {}, row.map(cell))));
 }
 
+/** A touch screen has no pointer, although what was touched last counts as hovered. */
+export const isPointedAt = (list) => matchMedia("(hover: hover)").matches && Boolean(list?.matches(":hover"));
+
+const orders = new WeakMap();
+
+/** `rows`, but in the order that `list` last had while the pointer is over it. New ones then go last. */
+export function steady(list, rows, id) {
+  const place = (row) => orders.get(list)?.get(id(row)) ?? Number.MAX_SAFE_INTEGER;
+  const ordered = isPointedAt(list) ? rows.toSorted((a, b) => place(a) - place(b)) : rows;
+  orders.set(list, new Map(ordered.map((row, index) => [id(row), index])));
+  return ordered;
+}
+
+export const compareTexts = new Intl.Collator("en", { numeric: true }).compare;
+
+/** A subscription's rows by one column, or by their first, with NULL last. */
+export function inTextOrder(rows, column = Object.keys(rows[0] ?? {})[0]) {
+  const compare = (a, b) => (a === null) - (b === null) || a - b || compareTexts(a, b);
+  return rows.toSorted((a, b) => compare(a[column], b[column]) || compareTexts(JSON.stringify(a), JSON.stringify(b)));
+}
+
 /** A cleared canvas, ready to be drawn on in CSS pixels. */
 export function easel(canvas) {
   const { clientWidth: width, clientHeight: height } = canvas;
@@ -67,7 +88,13 @@ export const colour = (name) => getComputedStyle(document.body).getPropertyValue
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const whole = new Intl.NumberFormat("en").format;
 export const counted = (count, noun) => `${whole(count)} ${noun}${count === 1 ? "" : "s"}`;
-export const duration = (seconds) => (seconds < 1 ? `${Math.round(seconds * 1000)} ms` : `${seconds.toFixed(1)} s`);
+export const noun = (key) => key.replace(/(?<=.)_id$/, "");
+
+export function duration(seconds) {
+  if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
+  const [size, unit] = [[86400, "days"], [3600, "h"], [60, "min"]].find(([size]) => seconds >= 2 * size) ?? [1, "s"];
+  return `${(seconds / size).toFixed(1)} ${unit}`;
+}
 
 export function bytes(count) {
   const power = Math.min(4, Math.floor(Math.log10(count || 1) / 3));

@@ -4,10 +4,31 @@ import { byId, compact, counted, duration, element, note, show, table, whole } f
 
 /** A reject or a duplicate is worth a warning for this long. After that it is only counted. */
 const RECENT_SECONDS = 60;
+/** A busy stream has stopped after the first of these silences, and any other after the second. */
+const [BUSY_SILENCE_SECONDS, SILENCE_SECONDS] = [10, 300];
+/** A stream is busy if it has had this many records, or a new one at each of this many polls in a row. */
+const [BUSY_RECORDS, BUSY_POLLS] = [10_000, 10];
 const SOURCE_TONES = { live: "good", behind: "warm", unknown: "warm", failing: "error" };
 
 const isRecent = (age) => age !== null && age < RECENT_SECONDS;
 const known = (value, format) => (value === null ? "–" : format(value));
+
+/** For each stream, at how many polls in a row it has had a new record. The count stays once it shows a steady flow. */
+const flows = new Map();
+const wasFlowing = ({ name }) => flows.get(name) >= BUSY_POLLS;
+
+export const lastRecord = ({ records, last_record_age_seconds: age }) =>
+  records === 0 ? "none yet" : known(age, () => `${duration(age)} ago`);
+
+/** A sentence if one of these streams has stopped while the page watched, or if all of them are silent. */
+export function stoppage(streams) {
+  const used = streams.filter(({ records }) => records > 0);
+  const isBusy = used.some((stream) => wasFlowing(stream) || stream.records >= BUSY_RECORDS);
+  const silent = used.filter((stream) => stream.last_record_age_seconds > (isBusy ? BUSY_SILENCE_SECONDS : SILENCE_SECONDS));
+  const stopped = silent.length === used.length ? silent : silent.filter(wasFlowing);
+  const age = Math.min(...stopped.map((stream) => stream.last_record_age_seconds));
+  return stopped.length > 0 && `no record has come to ${stopped.map(({ name }) => name).join(", ")} for ${duration(age)}`;
+}
 
 /** What is wrong with the streams' input, the worst first. `failing` means that records cannot come at all. */
 export function problems(streams) {
@@ -26,11 +47,14 @@ export function problems(streams) {
 }
 
 export function draw(streams) {
+  for (const { name, last_record_age_seconds: age } of streams.filter((stream) => !wasFlowing(stream))) {
+    flows.set(name, (age ?? Infinity) < 2 ? (flows.get(name) ?? 0) + 1 : 0);
+  }
   const flagged = (text, age) => element("span", { class: isRecent(age) ? "warm" : "" }, text);
   const row = ({ source, ...stream }) => [
     stream.name,
     known(stream.records_per_second, compact),
-    stream.records === 0 ? "none yet" : known(stream.last_record_age_seconds, (age) => `${duration(age)} ago`),
+    lastRecord(stream),
     known(stream.records, whole),
     flagged(known(stream.duplicates, whole), stream.last_duplicate_age_seconds),
     flagged(known(stream.rejects, whole), stream.rejects ? stream.last_reject_age_seconds : null),

@@ -1,11 +1,20 @@
 // Each view's state and costs, with those in trouble and then the costliest first, and the longest SQL
 // statements and transactions.
 
-import { byId, bytes, duration, element, note, show, table } from "./show.js";
+import { viewLink } from "./address.js";
+import { byId, bytes, counted, duration, element, note, show, steady, table } from "./show.js";
 
+const SHOWN = 200;
 const TONES = { live: "good", building: "warm", lagging: "warm", suspended: "error" };
 
 const isInTrouble = ({ state }) => state === "lagging" || state === "suspended";
+
+export const isFailing = ({ errors, on_error }) => errors.length > 0 && on_error === "fail";
+
+export const stateOf = (view) =>
+  isFailing(view) && view.state === "live"
+    ? element("span", { class: "error" }, "reads fail")
+    : element("span", { class: TONES[view.state] }, view.state);
 
 /** A sentence for each view that is lagging or suspended. */
 export function problems(views) {
@@ -14,15 +23,18 @@ export function problems(views) {
 
 export function draw(views) {
   const cpu = (view) => view.status?.cpu_seconds ?? 0;
-  const row = ({ name, provider, state, reason, is_critical, status }) => [
-    is_critical ? `${name} (critical)` : name,
-    element("span", { class: TONES[state] }, state),
+  const row = (view, { name, provider, reason, is_critical, status } = view) => [
+    element("a", { href: viewLink(name), onclick: () => scrollTo(0, 0) }, is_critical ? `${name} (critical)` : name),
+    stateOf(view),
     status ? duration(status.lag_seconds) : "–",
     status ? duration(status.cpu_seconds) : "–",
     status ? bytes(status.state_bytes) : "–",
     reason ?? (provider === name ? "" : `read from ${provider}, whose costs these are`),
   ];
-  const rows = views.toSorted((a, b) => isInTrouble(b) - isInTrouble(a) || cpu(b) - cpu(a)).map(row);
+  const isUrgent = (view) => isInTrouble(view) || isFailing(view);
+  const sorted = views.toSorted((a, b) => isUrgent(b) - isUrgent(a) || cpu(b) - cpu(a));
+  const rows = steady(byId("view-costs"), sorted, ({ id }) => id).slice(0, SHOWN).map((view) => row(view));
+  show(byId("view-count"), views.length > SHOWN && `only the first ${SHOWN} of ${counted(views.length, "view")}`);
   const columns = ["view", "state", "lag", "CPU so far", "memory", "reason"];
   show(byId("view-costs"), rows.length ? table(columns, rows) : note("No views yet."));
 }

@@ -4,6 +4,7 @@
 //! tells anything about the cluster is in [`api`], and none of it writes.
 
 mod connections;
+mod definition;
 mod errors;
 mod metrics;
 mod observer;
@@ -12,8 +13,8 @@ mod report;
 use std::sync::Arc;
 
 use axum::body::Body;
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, header};
+use axum::extract::{Path, Request, State};
+use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
@@ -23,6 +24,7 @@ use skewproof_gateway::Client;
 use skewproof_postgres::Queries;
 use skewproof_query::{Row, Value};
 
+use self::definition::Definition;
 use self::observer::Observer;
 use self::report::ConsoleReport;
 use crate::Rejection;
@@ -57,14 +59,19 @@ const FILES: &[(&str, &str, &str)] = &[
         "image/svg+xml",
         include_str!("../../web/icon.svg"),
     ),
+    script!("address.js"),
     script!("api.js"),
     script!("dashboard.js"),
+    script!("definition.js"),
     script!("grid.js"),
     script!("health.js"),
     script!("main.js"),
+    script!("names.js"),
+    script!("search.js"),
     script!("show.js"),
     script!("sql.js"),
     script!("streams.js"),
+    script!("verdict.js"),
     script!("views.js"),
 ];
 
@@ -89,6 +96,7 @@ pub fn api<S: Clone + Send + Sync + 'static>(client: Client) -> Router<S> {
     let bodies = Bodies::new();
     Router::new()
         .route("/v1/status", get(status))
+        .route("/v1/views/{id}", get(definition).with_state(client.clone()))
         .route("/metrics", get(scrape))
         .route("/v1/sql", post(query).with_state((queries, bodies)))
         .route_layer(middleware::from_fn(refuse_parameters))
@@ -110,6 +118,14 @@ async fn refuse_parameters(request: Request, next: Next) -> Response {
 
 async fn status(State(observer): State<Arc<Observer>>) -> Response {
     Json(ConsoleReport::new(&*observer.observe().await)).into_response()
+}
+
+async fn definition(State(client): State<Client>, Path(id): Path<u64>) -> Response {
+    let catalog = client.catalog();
+    match catalog.views().find(|view| view.id == id) {
+        Some(view) => Json(Definition::of(&catalog, view)).into_response(),
+        None => Rejection::new(StatusCode::NOT_FOUND, "there is no such view").into_response(),
+    }
 }
 
 async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {

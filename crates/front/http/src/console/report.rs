@@ -1,9 +1,11 @@
 //! The JSON of `GET /v1/status`: all that the console draws, except the views' rows.
 
+use std::collections::BTreeSet;
+
 use serde::Serialize;
 use skewproof_control::Migration;
 use skewproof_gateway::{StreamHealth, ViewSummary};
-use skewproof_net::{NodeStatus, ViewStatus, WorkerStatus};
+use skewproof_net::{GoneNode, NodeStatus, ViewStatus, WorkerStatus};
 use skewproof_query::{Shape, Type, View};
 
 use super::connections::LongRunning;
@@ -22,6 +24,7 @@ pub struct ConsoleReport<'a> {
     trouble: Option<&'a str>,
     coordinated: bool,
     nodes: &'a [NodeStatus],
+    gone: &'a [GoneNode],
     workers: &'a [WorkerStatus],
     views: Vec<ViewReport<'a>>,
     streams: Vec<NamedStream<'a>>,
@@ -44,6 +47,9 @@ struct ViewReport<'a> {
     state: &'static str,
     reason: Option<&'a str>,
     is_critical: bool,
+    is_table: bool,
+    /// Whether it is only a part of another view.
+    is_inner: bool,
     /// Its lag and its costs, unless no coordinator answered.
     status: Option<&'a ViewStatus>,
     columns: Vec<ColumnReport<'a>>,
@@ -93,6 +99,11 @@ impl<'a> ConsoleReport<'a> {
         let Observation {
             summary, status, ..
         } = seen;
+        let inner = summary
+            .views
+            .iter()
+            .flat_map(|it| it.view.inner_views())
+            .collect();
         Self {
             time: seen.time,
             version: summary.version,
@@ -103,11 +114,12 @@ impl<'a> ConsoleReport<'a> {
             coordinated: seen.coordinated,
             connections: &seen.connections,
             nodes: &status.nodes,
+            gone: &status.gone,
             workers: &status.workers,
             views: summary
                 .views
                 .iter()
-                .map(|view| ViewReport::new(seen, view))
+                .map(|view| ViewReport::new(seen, view, &inner))
                 .collect(),
             streams: (seen.streams.iter())
                 .map(|health| NamedStream {
@@ -120,7 +132,7 @@ impl<'a> ConsoleReport<'a> {
 }
 
 impl<'a> ViewReport<'a> {
-    fn new(seen: &'a Observation, summary: &'a ViewSummary) -> Self {
+    fn new(seen: &'a Observation, summary: &'a ViewSummary, inner: &BTreeSet<&String>) -> Self {
         let ViewSummary {
             view,
             provider,
@@ -161,6 +173,8 @@ impl<'a> ViewReport<'a> {
             state: summary.state.name(),
             reason: summary.reason.as_deref(),
             is_critical: summary.options.is_critical(),
+            is_table: view.table().is_some(),
+            is_inner: inner.contains(&view.name),
             status: seen.view(summary),
             columns: columns.collect(),
             axes: grid.as_ref().map_or(&[], |grid| &grid.axes),
@@ -178,6 +192,9 @@ impl<'a> ViewReport<'a> {
 }
 
 fn part(view: &View, column: usize, ty: Type) -> Option<ColumnRole> {
+    if let Some(table) = view.table() {
+        return table.key.contains(&column).then_some(ColumnRole::Key);
+    }
     let source = view.outputs.get(column)?.as_column()?;
 
     match view.shape {

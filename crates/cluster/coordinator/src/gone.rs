@@ -1,0 +1,46 @@
+//! The nodes that have been silent for so long that nothing else remembers them. Only operators need this.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_control::{ControlState, timing};
+use skewproof_net::GoneNode;
+
+use crate::liveness::Liveness;
+
+const ROLL_CALL_INTERVAL: Duration = Duration::from_secs(1);
+const LISTED_FOR: Duration = Duration::from_secs(24 * 3600);
+
+/// When a node of each name was last alive.
+#[derive(Default)]
+pub struct Roll {
+    alive_at: BTreeMap<Arc<str>, Duration>,
+    next_call: Duration,
+}
+
+impl Roll {
+    /// Notes who is alive. A worker that is being drained is meant to go.
+    pub fn call(&mut self, state: &ControlState, liveness: &Liveness) {
+        let now = liveness.now;
+        if now >= self.next_call {
+            self.next_call = now + ROLL_CALL_INTERVAL;
+            let alive = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+            (self.alive_at).extend(alive.map(|(node, _)| (node.name.clone(), now)));
+            self.alive_at.retain(|_, at| now < *at + LISTED_FOR);
+        }
+        for member in state.layout.workers.values().filter(|it| it.draining) {
+            self.alive_at.remove(&member.node.name);
+        }
+    }
+
+    /// Those that have long been silent.
+    pub fn gone(&self, now: Duration) -> impl Iterator<Item = GoneNode> {
+        let gone =
+            (self.alive_at.iter()).filter(move |(_, at)| now > **at + timing::FORGOTTEN_AFTER / 2);
+        gone.map(move |(name, at)| GoneNode {
+            node: name.to_string(),
+            seconds: (now - *at).as_secs_f64(),
+        })
+    }
+}

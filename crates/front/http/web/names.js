@@ -1,0 +1,67 @@
+// Shows values as a person would read them, and finds keys by what is shown.
+//
+// A key's name comes from the table that has it as its primary key, if the view reads one.
+
+import { literal, now, quoted, select } from "./api.js";
+import { compact, element } from "./show.js";
+
+const LONG_NUMBER = /^-?\d{17,}$/;
+const DIGITS_SHOWN = 7;
+const KEPT_SECONDS = 60;
+const TIME_COLUMN = /^(ts|time|timestamp)$|_(ts|at|time|micros)$/;
+
+/** Where each key column's names are, and the names that have been asked for, each with when that was. */
+let [labels, known] = [{}, new Map()];
+
+export const useLabels = (next) => ([labels, known] = [next, new Map()]);
+
+/** Starts to fetch the names of these values, unless they are fresh. */
+export async function learn(key, values) {
+  const [asked, id] = [known, (value) => `${key}\0${value}`];
+  const wanted = values.filter((value) => value !== null && !(now() - asked.get(id(value))?.at < KEPT_SECONDS));
+  if (!Object.hasOwn(labels, key) || !wanted.length) return;
+  for (const [old, { at }] of asked) if (now() - at > 2 * KEPT_SECONDS) asked.delete(old);
+  for (const value of wanted) asked.set(id(value), { ...asked.get(id(value)), at: now() });
+  // A key reads well enough without its name.
+  const rows = await lookUp(key, `${quoted(key)} IN (${wanted.map(literal)})`).catch(() => []);
+  for (const [value, name] of rows) asked.set(id(value), { name, at: now() });
+}
+
+async function lookUp(key, condition) {
+  const { table, column } = labels[key];
+  return (await select(`SELECT ${quoted(key)}, ${quoted(column)} FROM ${quoted(table)} WHERE ${condition}`)).rows;
+}
+
+/** Up to `limit` values of `key`, each with its name, that end in `text` or whose name has it. */
+export async function find(key, text, limit) {
+  if (!Object.hasOwn(labels, key)) return [];
+  const part = text.replace(/^…/, "").replace(/[\\%_]/g, "\\$&");
+  const [byKey, byName] = [`${quoted(key)}::text LIKE`, `${quoted(labels[key].column)} ILIKE`];
+  return lookUp(key, `${byKey} ${literal(`%${part}`)} OR ${byName} ${literal(`%${part}%`)} LIMIT ${limit}`);
+}
+
+export function keyText(key, value, name = known.get(`${key}\0${value}`)?.name) {
+  const text = LONG_NUMBER.test(value) ? `…${value.slice(-DIGITS_SHOWN)}` : (timeText(key, value) ?? String(value ?? "NULL"));
+  return name ? `${name} · ${text}` : text;
+}
+
+/** Only a column that is named like a time, and a number that is this century's in microseconds. */
+function timeText(column, value) {
+  if (!TIME_COLUMN.test(column) || !/^[1-3]\d{15}$/.test(value)) return null;
+  return `${new Date(value / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
+}
+
+/** A table's cell, whose tooltip has the exact value. */
+export function cell(column, value, text = timeText(column, value)) {
+  const exact = typeof value === "object" ? JSON.stringify(value) : String(value);
+  return value === null ? null : element("span", { title: exact }, text ?? exact);
+}
+
+/** A measure in few digits. */
+export function figure(column, text) {
+  const value = Number(text ?? NaN);
+  if (!Number.isFinite(value)) return text;
+  if (Math.abs(value) >= 1e15) return timeText(column, text) ?? value.toExponential(3);
+  if (Math.abs(value) >= 100_000) return compact(value);
+  return Number.isInteger(value) ? String(value) : value.toPrecision(5);
+}

@@ -1,0 +1,45 @@
+// The box that finds a value of any of the view's keys, whether or not it is among the top ones.
+
+import { link } from "./address.js";
+import { literal, quoted, select } from "./api.js";
+import { find, keyText } from "./names.js";
+import { byId, element, failure, note, noun, show } from "./show.js";
+
+const SHOWN = 12;
+
+const [form, found] = [byId("search"), byId("found")];
+let [view, keys, latest] = [null, [], null];
+
+export function setView(next, itsKeys) {
+  [view, keys, latest, found.hidden, form.hidden] = [next, itsKeys, null, true, !itsKeys.length];
+  form.text.placeholder = `Find ${keys.map(noun).join(" or ")}`;
+}
+
+async function matches(key, text) {
+  const exact = select(`SELECT ${quoted(key)} FROM ${quoted(view.name)} WHERE ${quoted(key)} = ${literal(text)} LIMIT 1`);
+  const unlessMistyped = (error) => (error.status === 400 ? { rows: [] } : Promise.reject(error));
+  const [{ rows }, named] = await Promise.all([exact.catch(unlessMistyped), find(key, text, SHOWN + 1)]);
+  return [...new Map([...rows, ...named])].map(([value, name]) => ({ key, value, name }));
+}
+
+function results(text, all) {
+  if (!all.length) return note(`Nothing in ${view.name} matches “${text}”.`);
+  const result = ({ key, value, name }) =>
+    element("a", { href: link({ view: view.name, key, value }), title: value }, `${noun(key)} ${keyText(key, value, name)}`);
+  if (all.length === 1) location.hash = result(all[0]).hash;
+  return [...all.slice(0, SHOWN).map(result), all.length > SHOWN && note(`These are only the first ${SHOWN}.`)];
+}
+
+form.onsubmit = async (event) => {
+  event.preventDefault();
+  const text = form.text.value.trim();
+  [latest, found.hidden] = [event, !text];
+  if (!text) return;
+  show(found, note("Searching…"));
+  try {
+    const all = await Promise.all(keys.map((key) => matches(key, text)));
+    if (latest === event) show(found, results(text, all.flat()));
+  } catch (error) {
+    if (latest === event) show(found, failure(error.message));
+  }
+};
