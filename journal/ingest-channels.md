@@ -34,6 +34,11 @@ These are single runs at 2M events/s, with the log in memory, on a 32-core host 
 The four changes were measured only together, but each shows in a column of its own. Entries are packed on the threads that receive them, and a tick's batches share a chunk (the gateway).
 The log reuses an entry's memory, where clearing fresh pages had been a third of its time (the log's cores). Doubles that are short decimals are packed as integers, if every bit comes back (the log's size).
 
+## Entries and partitions
+
+On a quiet host with the log on a disk, the log took 0.65 cores with eight partitions and 0.33 with four, so it pays for appends and not for bytes. Each partition gathered for longer the more bytes it had,
+which by calculation is 7 ms with eight and 12 ms with four at the full feed. It is now 12 ms with any number. That makes two fifths fewer appends with eight, for up to 5 ms of staleness. We did not time this change by itself.
+
 ## A wrong guess
 
 We expected channels alone to remove two thirds of the cost, because they remove two thirds of the system calls. They removed a sixth. Most of it is cache misses: a batch is some forty small allocations,

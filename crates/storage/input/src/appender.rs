@@ -36,8 +36,9 @@ const MAX_APPENDS: usize = 4;
 const MIN_SPACING: Duration = Duration::from_millis(5);
 /// Each entry costs the log and its readers some hundreds of microseconds, whatever its size. So a
 /// busy partition gathers requests for longer: one more millisecond for each this many bytes in its
-/// previous entry, up to [`MAX_SPACING`].
-const BYTES_A_MILLISECOND: usize = 64 << 10;
+/// previous entry, up to [`MAX_SPACING`]. The partitions divide that figure among them, so that more
+/// of them do not also mean shorter waits.
+const BYTES_A_MILLISECOND: usize = 256 << 10;
 const MAX_SPACING: Duration = Duration::from_millis(20);
 /// A request that has queued for longer than this is refused: the log is not keeping up.
 const MAX_WAIT: Duration = Duration::from_secs(2);
@@ -207,12 +208,13 @@ async fn write_partition(
     stamp: impl Fn() -> Stamp,
 ) {
     let full_bytes = FULL_ENTRY_BYTES.min(log.max_entry_bytes() / 2);
+    let partitions = log.partitions(Topic::Input).max(4) as usize;
     let entries = futures::stream::unfold(
         (queue, Instant::now()),
         move |(mut queue, due)| async move {
             let (records, tickets) = gather(&mut queue, due, full_bytes).await?;
             let bytes = tickets.iter().map(|ticket| ticket.room.num_permits());
-            let due = Instant::now() + spacing(bytes.sum(), full_bytes);
+            let due = Instant::now() + spacing(bytes.sum(), full_bytes, partitions);
             Some(((records, tickets), (queue, due)))
         },
     );
@@ -236,11 +238,11 @@ async fn write_partition(
 }
 
 /// How long to gather after an entry of this many bytes.
-fn spacing(bytes: usize, full_bytes: usize) -> Duration {
+fn spacing(bytes: usize, full_bytes: usize, partitions: usize) -> Duration {
     if bytes >= full_bytes {
         return Duration::ZERO;
     }
-    let extra = Duration::from_millis((bytes / BYTES_A_MILLISECOND) as u64);
+    let extra = Duration::from_millis((bytes * partitions / BYTES_A_MILLISECOND) as u64);
     MAX_SPACING.min(MIN_SPACING + extra)
 }
 
