@@ -141,7 +141,7 @@ def test_silent_strangers_are_expelled_to_let_users_in(secured, port):
 
 def test_idle_transactions_fail_oldest_first_and_input_goes_on(tmp_path):
     keys = pa.table({"k": range(100_000)})
-    with Cluster(tmp_path, "--memory-limit-mib", 40, workers=1) as cluster, ExitStack() as stack:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 40, workers=1) as cluster, ExitStack() as stack:
         cluster.sql("CREATE STREAM s (k BIGINT)")
         cluster.sql("CREATE MATERIALIZED VIEW counts WITH (priority = 'critical') AS SELECT k, COUNT(*) FROM s GROUP BY k")
         read, transactions = "SELECT count FROM counts WHERE k = 7", []

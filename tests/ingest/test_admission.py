@@ -12,7 +12,7 @@ BATCH = 5000
 
 
 def test_at_the_memory_limit_input_is_refused_until_a_view_is_dropped(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 2, workers=2) as cluster:
         cluster.sql("CREATE STREAM s (n BIGINT)")
         cluster.sql("CREATE MATERIALIZED VIEW small AS SELECT count(*) FROM s")
         critical = "WITH (priority = 'critical')"

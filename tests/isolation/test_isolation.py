@@ -98,7 +98,7 @@ def test_a_view_that_stays_behind_is_suspended_and_stays_so_after_a_restart(tmp_
 
 
 def test_a_backlog_is_bounded_by_detaching_the_view_and_then_by_suspending_it(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 16, "--suspend-after-ms", 600_000, workers=1) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 16, "--suspend-after-ms", 600_000, workers=1) as cluster:
         define(cluster)
         cluster.sql("CREATE MATERIALIZED VIEW good AS SELECT count(*) FROM alerts")
         cluster.sql(f"CREATE MATERIALIZED VIEW bad AS {ENDLESS_JOIN}")
@@ -166,7 +166,7 @@ def test_expressions_over_a_view_that_would_fill_a_node_get_their_view_suspended
 
 
 def test_a_view_that_makes_huge_rows_of_a_table_is_stopped_by_the_memory_limit(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 64, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 64, workers=2) as cluster:
         define_a_table(cluster)
         cluster.sql("CREATE MATERIALIZED VIEW bad AS SELECT k, repeat(y || k, 100000) FROM t")
         put(cluster, range(2000))
@@ -230,7 +230,7 @@ def test_a_view_past_its_memory_limit_is_suspended_and_resumes_exactly(tmp_path)
 
 
 def test_a_backfill_that_would_pass_the_workers_limit_is_suspended(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 2, workers=2) as cluster:
         define(cluster)
         cluster.produce("usage", "p", 0, ndjson({"n": n} for n in range(400_000)))
         # The statement succeeds if the build ends before the workers next look at their memory.
@@ -271,7 +271,7 @@ def test_views_that_keep_being_created_do_not_hold_back_trimming(tmp_path):
 
 
 def test_a_full_table_is_named_and_the_other_tables_take_input(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 4, workers=1) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 4, workers=1) as cluster:
         cluster.sql("CREATE TABLE small (k INT PRIMARY KEY)")
         cluster.sql("CREATE TABLE large (k INT PRIMARY KEY)")
         batches = itertools.count(0, 5000)

@@ -29,7 +29,7 @@ class Busy:
             self.cluster.await_rows("SELECT n FROM busy WHERE k = 0", [(self.batches,)])
 
 
-@pytest.mark.parametrize("flags, limit", [([], "20 MB"), (["--memory-limit-mib", 20], "none")], ids=["its own limit", "the workers' limit"])
+@pytest.mark.parametrize("flags, limit", [([], "20 MB"), (["--frozen-limit-mib=0", "--memory-limit-mib", 20], "none")], ids=["its own limit", "the workers' limit"])
 def test_a_silent_gateway_gets_no_view_suspended(tmp_path, flags, limit):
     with Cluster(tmp_path, "--gateways", 2, "--no-restart", *flags, workers=2) as cluster:
         busy = Busy(cluster)
@@ -40,7 +40,7 @@ def test_a_silent_gateway_gets_no_view_suspended(tmp_path, flags, limit):
 
 
 def test_a_slow_reader_is_set_back_and_not_the_view_that_it_reads(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 40, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 40, workers=2) as cluster:
         busy = Busy(cluster)
         cluster.sql("CREATE TABLE weights (w INT PRIMARY KEY); INSERT INTO weights SELECT generate_series(1, 3000)")
         cluster.sql("CREATE MATERIALIZED VIEW slow AS SELECT max(k * w + n) FROM busy, weights")
@@ -51,7 +51,7 @@ def test_a_slow_reader_is_set_back_and_not_the_view_that_it_reads(tmp_path):
 
 
 def test_each_of_many_late_readers_is_set_back_though_none_holds_much(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 60, workers=1) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 60, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (k BIGINT); CREATE STREAM z (k BIGINT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s")
         cluster.sql("CREATE MATERIALIZED VIEW slow WITH (priority = 'critical') AS SELECT max(a.k * b.k + a.k) AS m FROM z a, z b")
         for at in range(12):

@@ -16,7 +16,7 @@ def load(cluster, tasks):
 
 
 def test_an_ordinary_view_can_be_created_over_a_quiet_key_that_is_too_large_for_one_worker(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
         load(cluster, 200_000)
         cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")
 
@@ -30,7 +30,7 @@ def test_an_ordinary_view_can_be_created_over_a_quiet_key_that_is_too_large_for_
 
 
 def test_a_view_that_fits_under_no_plan_is_still_suspended(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=2) as cluster:
         load(cluster, 600_000)
         with pytest.raises(errors.ObjectNotInPrerequisiteState, match="reached its memory limit"):
             cluster.sql(f"CREATE MATERIALIZED VIEW v AS {TASKS}")

@@ -73,7 +73,7 @@ def test_views_go_on_after_copies_are_dropped_while_an_older_version_is_held(tmp
 @pytest.fixture(scope="module")
 def trimmed(tmp_path_factory):
     """Eight views of one row that differ only in a constant, and whose input has left the log."""
-    flags = ["--memory-limit-mib", 20, "--checkpoint-interval-ms", 400]
+    flags = ["--frozen-limit-mib=0", "--memory-limit-mib", 20, "--checkpoint-interval-ms", 400]
     with Cluster(tmp_path_factory.mktemp("trimmed"), *flags) as cluster:
         write(cluster, "CREATE STREAM s (k INT, x INT) WITH (retention = '1 second')")
         write(cluster, *(f"CREATE MATERIALIZED VIEW v{k} AS SELECT x, count(*) AS n FROM s WHERE k = {k} GROUP BY x" for k in range(8)))

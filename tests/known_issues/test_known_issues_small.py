@@ -34,7 +34,7 @@ def test_a_good_statement_runs_or_is_refused_by_name(tables, query):
 
 @known_issue("views that each keep some input whole stay in a critical shared view")
 def test_critical_joins_are_not_stopped_by_rows_that_none_selects(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 2, workers=2) as cluster:
         cluster.sql("CREATE STREAM s (team INT, k BIGINT); CREATE STREAM u (k BIGINT)")
         for team in range(3):
             query = f"SELECT k, count(*) FROM s JOIN u USING (k) WHERE team = {team} GROUP BY k"

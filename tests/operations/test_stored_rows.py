@@ -82,7 +82,7 @@ def has_room(cluster, workers):
 
 
 def test_more_workers_relieve_a_full_one_under_a_coordinator_that_has_seen_no_traffic(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, "--no-restart", workers=1) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, "--no-restart", workers=1) as cluster:
         create_streams(cluster)
         cluster.sql(f"CREATE MATERIALIZED VIEW v WITH (priority = 'critical') AS {TASKS}")
         tasks = 0
@@ -98,7 +98,7 @@ def test_more_workers_relieve_a_full_one_under_a_coordinator_that_has_seen_no_tr
         for name in coordinators:
             cluster.revive(name)
         cluster.await_rows("SELECT count(*) FROM skewproof.workers", [(1,)])
-        add_workers(cluster, 3, "--memory-limit-mib", LIMIT_MIB)
+        add_workers(cluster, 3, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB)
         eventually(lambda: has_room(cluster, 4))
         add_tasks(cluster, tasks, 10_000)
         cluster.await_rows("SELECT count(*) FROM v", [(tasks + 10_000,)])
@@ -106,7 +106,7 @@ def test_more_workers_relieve_a_full_one_under_a_coordinator_that_has_seen_no_tr
 
 def test_a_worker_that_a_new_view_takes_to_twice_its_limit_is_relieved_by_the_others(tmp_path):
     tasks, workers = 440_000, 8
-    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=workers) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=workers) as cluster:
         create_streams(cluster)
         for first in range(0, tasks, 20_000):
             add_tasks(cluster, first, 20_000)
@@ -122,7 +122,7 @@ def unless_suspended():
 
 
 def test_a_view_that_one_quiet_key_had_suspended_is_spread_when_it_is_resumed(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=4) as cluster:
         create_streams(cluster)
         # A second view lets the first be suspended at any time.
         cluster.sql("CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM jobs")

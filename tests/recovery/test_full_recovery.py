@@ -12,7 +12,7 @@ BATCH = 500
 
 
 def test_a_workers_death_does_not_suspend_a_view_that_the_others_have_room_for(tmp_path):
-    with Cluster(tmp_path, "--no-restart", "--memory-limit-mib", LIMIT_MIB, workers=WORKERS) as cluster:
+    with Cluster(tmp_path, "--no-restart", "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=WORKERS) as cluster:
         cluster.sql("CREATE STREAM t (k INT, x TEXT)")
         cluster.sql("CREATE MATERIALIZED VIEW big AS SELECT k, x FROM t")
         # A second view lets the first be suspended.

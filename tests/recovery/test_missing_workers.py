@@ -55,7 +55,7 @@ class Filled:
 
 @pytest.fixture
 def filled(tmp_path):
-    with Cluster(tmp_path, *QUICK, "--no-restart", "--memory-limit-mib", LIMIT_MIB, workers=WORKERS) as cluster:
+    with Cluster(tmp_path, *QUICK, "--no-restart", "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=WORKERS) as cluster:
         yield Filled(cluster)
 
 
@@ -152,7 +152,7 @@ def test_a_table_is_spread_over_the_survivors_without_the_minutes_wait(five):
 def test_a_recovery_that_has_filled_the_first_worker_starts_again_on_the_rest(tmp_path):
     """The table is large enough that its recovery is not over before the worker has noticed how full it is."""
     limit_mib, rows = 64, 80_000
-    with Cluster(tmp_path, "--no-restart", "--checkpoint-interval-ms", 2000, "--memory-limit-mib", limit_mib, workers=5) as five:
+    with Cluster(tmp_path, "--no-restart", "--checkpoint-interval-ms", 2000, "--frozen-limit-mib=0", "--memory-limit-mib", limit_mib, workers=5) as five:
         five.sql("CREATE TABLE t (k INT PRIMARY KEY, x TEXT)")
         fill(five, {"t": "t"}, rows)
         for at in range(5):

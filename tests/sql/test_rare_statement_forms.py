@@ -195,7 +195,7 @@ def test_a_subscription_to_a_plain_view_follows_its_replacement_or_ends(filled):
 
 
 def test_small_views_with_a_range_outlive_many_rows_that_none_of_them_selects(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 20, "--checkpoint-interval-ms", 400) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 20, "--checkpoint-interval-ms", 400) as cluster:
         view = "CREATE MATERIALIZED VIEW v{0} AS SELECT count(*) FROM s WHERE k = {0} AND at > now() - INTERVAL '1 second'"
         write(cluster, "CREATE STREAM s (k INT, at TIMESTAMPTZ) WITH (retention = '2 seconds')", *map(view.format, range(8)))
         write(cluster, "INSERT INTO s VALUES (7, '2999-01-01')")

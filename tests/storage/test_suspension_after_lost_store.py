@@ -61,7 +61,7 @@ def test_a_range_can_be_defined_once_the_lost_records_have_left_it(cluster):
 
 
 def test_a_shared_view_is_not_given_up_for_views_that_could_not_be_built(tmp_path):
-    with Cluster(tmp_path, *QUICK, "--memory-limit-mib", 8, workers=1) as cluster:
+    with Cluster(tmp_path, *QUICK, "--frozen-limit-mib=0", "--memory-limit-mib", 8, workers=1) as cluster:
         cluster.sql(f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM orders (k INT, shop INT)")
         for shop in range(8):
             cluster.sql(f"CREATE MATERIALIZED VIEW v{shop} AS SELECT k, count(*) FROM orders WHERE shop = {shop} GROUP BY k")

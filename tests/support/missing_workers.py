@@ -10,5 +10,5 @@ LIMIT_MIB = 20
 
 @pytest.fixture
 def five(tmp_path):
-    with Cluster(tmp_path, *QUICK, "--no-restart", "--memory-limit-mib", LIMIT_MIB, workers=5) as cluster:
+    with Cluster(tmp_path, *QUICK, "--no-restart", "--frozen-limit-mib=0", "--memory-limit-mib", LIMIT_MIB, workers=5) as cluster:
         yield cluster

@@ -67,7 +67,7 @@ def lose_the_store(cluster):
 
 @pytest.fixture
 def cluster(tmp_path):
-    with Cluster(tmp_path, *QUICK, "--memory-limit-mib", 64, workers=2) as running:
+    with Cluster(tmp_path, *QUICK, "--frozen-limit-mib=0", "--memory-limit-mib", 64, workers=2) as running:
         running.sql("CREATE STREAM chatter (k INT) WITH (retention = '1 second')")
         yield running
 

@@ -31,7 +31,9 @@ def fill(cluster):
 
 @pytest.mark.parametrize("kind", KINDS)
 def test_a_full_table_takes_deletions_and_heals(tmp_path, kind):
-    with Cluster(tmp_path, "--memory-limit-mib", 16, "--checkpoint-interval-ms", 500, workers=1) as cluster:
+    with Cluster(
+        tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 16, "--checkpoint-interval-ms", 500, workers=1
+    ) as cluster:
         cluster.sql(f"CREATE TABLE t {KINDS[kind]}")
         rows = fill(cluster)
         with pytest.raises(errors.InsufficientResources, match="memory limit"):

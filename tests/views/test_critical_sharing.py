@@ -11,7 +11,7 @@ BATCH = 5000
 
 
 def test_critical_views_leave_a_shared_view_that_fills_a_worker(tmp_path):
-    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 2, workers=2) as cluster:
         cluster.sql("CREATE STREAM s (team INT, k BIGINT)")
         for team in range(8):
             query = f"SELECT k, count(*) FROM s WHERE team = {team} GROUP BY k"
@@ -31,7 +31,7 @@ def test_critical_views_leave_a_shared_view_that_fills_a_worker(tmp_path):
     ids=["a join", "equal constants"],
 )
 def test_those_that_would_each_copy_its_rows_stay(tmp_path, query):
-    with Cluster(tmp_path, "--memory-limit-mib", 2, workers=2) as cluster:
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 2, workers=2) as cluster:
         cluster.sql("CREATE STREAM s (team INT, k BIGINT); CREATE STREAM hosts (k BIGINT, zone INT)")
         for at in range(8):
             cluster.sql(f"CREATE MATERIALIZED VIEW t{at} WITH (priority = 'critical') AS {query.format(at if 'JOIN' in query else at % 2)}")

@@ -49,7 +49,7 @@ def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_n
 
 def test_views_that_might_not_fit_apart_leave_a_stuck_shared_view_only_after_ten_seconds(tmp_path):
     limit_mib, sent = 64, 0
-    with Cluster(tmp_path, "--suspend-after-ms", 600_000, "--memory-limit-mib", limit_mib, workers=1) as cluster:
+    with Cluster(tmp_path, "--suspend-after-ms", 600_000, "--frozen-limit-mib=0", "--memory-limit-mib", limit_mib, workers=1) as cluster:
         define_alike(cluster)
         cluster.sql("CREATE STREAM other (n INT); CREATE MATERIALIZED VIEW live AS SELECT count(*) FROM other")
         # Eight views of this size would not fit.

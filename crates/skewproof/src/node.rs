@@ -95,11 +95,19 @@ pub struct Args {
     // Gains a worker that refuses work instead of being killed: a backfill that had caused 86 kills
     // in 90 s caused none. Off for a worker because we cannot know its share of its machine. Set
     // it, somewhat below that share, on any cluster that matters. See journal/views-apart.md.
-    /// The memory that a worker may use for views. At this size a large view is suspended or, if
-    /// none can be, input is refused. For a gateway, the memory for the rows that its reads fetch
-    /// [default: 4096].
+    /// The memory that a worker may use for views. Near this size, quiet rows are frozen to disk. If
+    /// that is not enough, a large view is suspended or, if none can be, input is refused. For a gateway,
+    /// the memory for the rows that its reads fetch [default: 4096].
     #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
     memory_limit_mib: Option<u32>,
+    // Gains a bound on the disk and the store that a runaway view can fill. Off because we cannot know
+    // their sizes. Set it if they are small or shared. See journal/frozen-rows.md.
+    /// The most that a worker may hold in frozen rows, outside its memory. With 0, no row freezes.
+    #[arg(long, env = "SKEWPROOF_FROZEN_LIMIT_MIB")]
+    frozen_limit_mib: Option<u32>,
+    /// For tests: freeze rows at this size, whatever the memory limit.
+    #[arg(long, env = "SKEWPROOF_HOT_LIMIT_KIB", hide = true)]
+    hot_limit_kib: Option<u32>,
     /// How many workers a worker process runs, each on a thread and with the memory limit of its own.
     #[arg(long, env = "SKEWPROOF_WORKER_THREADS", default_value_t = 1, value_parser = worker_threads())]
     worker_threads: u16,
@@ -281,6 +289,8 @@ impl Args {
             coordinators: self.coordinators.clone(),
             dir,
             memory_limit,
+            hot_limit: self.hot_limit_kib.map(|kib| u64::from(kib) << 10),
+            frozen_limit: self.frozen_limit_mib.map(|mib| u64::from(mib) << 20),
             tls: self.tls()?,
         })
     }

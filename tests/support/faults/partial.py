@@ -160,7 +160,7 @@ def ends_within(seconds, action):
 def goes_on(case, directory):
     rig = Rig(directory, kafka=case in ON_KAFKA)
     for host in rig.hosts:
-        host.start(*(["--memory-limit-mib", MEMORY_MIB] if case in (half_full, half_full_of_copies) and host.role == "worker" else []))
+        host.start(*(["--frozen-limit-mib=0", "--memory-limit-mib", MEMORY_MIB] if case in (half_full, half_full_of_copies) and host.role == "worker" else []))
     rig.await_brokers()
     client = Client(rig)
     members = [host.name for host in rig.nodes if host.role != "log"]

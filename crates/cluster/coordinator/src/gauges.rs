@@ -49,6 +49,7 @@ impl Gauges {
                     busy_fraction: rate(apply_seconds, |gauge| gauge.apply_seconds),
                     cpu_fraction: rate(cpu_seconds, |gauge| gauge.cpu_seconds),
                     stored_rows: work.stored_rows / work.cells.max(1),
+                    has_frozen_rows: work.frozen_bytes > 0,
                     row_seconds: work.apply_seconds / work.records.max(1) as f64,
                 };
                 Some((

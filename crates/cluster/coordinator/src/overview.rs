@@ -85,6 +85,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 bytes_received: work.bytes,
                 busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
                 state_bytes: work.state_bytes,
+                frozen_bytes: work.frozen_bytes,
                 cells: work.cells,
             })
         }));

@@ -580,6 +580,8 @@ pub struct ViewWork {
     pub setback: Option<Setback>,
     /// The rows that those cells now store.
     pub stored_rows: u64,
+    /// The size of the segments that hold its frozen rows.
+    pub frozen_bytes: u64,
     /// The number of those cells.
     pub cells: u64,
     /// The plan of the newest pending in-place repartition, and an estimate of the time needed to

@@ -150,6 +150,8 @@ pub struct WorkerStatus {
     pub busy_seconds: f64,
     /// Memory held by the view's cells.
     pub state_bytes: u64,
+    /// The size of their segments.
+    pub frozen_bytes: u64,
     /// Cells held, including those being built and those kept for old versions.
     pub cells: u64,
 }

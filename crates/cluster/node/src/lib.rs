@@ -53,6 +53,10 @@ pub struct NodeConfig {
     /// For a worker: the bytes of state at which the cluster refuses further input. For a gateway:
     /// the bytes that its reads may fetch together.
     pub memory_limit: Option<u64>,
+    /// For a worker: see [`worker::Limits`].
+    pub hot_limit: Option<u64>,
+    /// Likewise.
+    pub frozen_limit: Option<u64>,
     /// With it, this node talks only to nodes that have a certificate from the same authority.
     pub tls: Option<NodeTls>,
 }
@@ -60,7 +64,11 @@ pub struct NodeConfig {
 /// Runs a worker on each of `threads` threads, until one of them fails.
 pub async fn run_worker(config: NodeConfig, store: Store, threads: u16) -> anyhow::Result<()> {
     let store = store.with_disk_in(&config.dir);
-    let limit = config.memory_limit;
+    let limit = worker::Limits {
+        memory: config.memory_limit,
+        hot: config.hot_limit,
+        frozen: config.frozen_limit,
+    };
     let run = move |endpoint, inbox| worker::run(endpoint, inbox, store, limit);
     match threads {
         1 => on_own_thread(config, Role::Worker, run).await,
@@ -265,6 +273,8 @@ mod tests {
             coordinators: vec![coordinator.local_addr()?.to_string()],
             dir: dir.path().into(),
             memory_limit: None,
+            hot_limit: None,
+            frozen_limit: None,
             tls: None,
         };
         let (hear, heard) = channel();

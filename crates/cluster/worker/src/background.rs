@@ -67,7 +67,6 @@ impl Background {
     }
 
     /// Where cells put their segments.
-    #[allow(dead_code)]
     pub fn shelf(&self) -> Arc<dyn Shelf> {
         self.shelf.clone()
     }

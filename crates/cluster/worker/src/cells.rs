@@ -19,7 +19,7 @@ use skewproof_control::{
     CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept, timing,
 };
 use skewproof_hypercube::StoredCell;
-use skewproof_join::{Cell, Page, Program};
+use skewproof_join::{Cell, Page, Program, Shelf, has_paused_for_bytes, unless_absent};
 use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, LateRows, Load, Section, Setback, ViewWork, Work,
 };
@@ -29,6 +29,7 @@ use skewproof_slice::contain;
 use tokio::time::Instant;
 
 use crate::assembly::VersionInput;
+use crate::freezing::{Allowance, Limits};
 use crate::hosted::{CutInfo, Done, Hosted, Input};
 use crate::limits::{self, Footprint};
 use crate::reads::{CellRead, ReadSlice};
@@ -63,6 +64,8 @@ pub struct Cells {
     is_full: bool,
     /// Since when a view has had to go for want of memory.
     overfull_since: Option<Instant>,
+    /// The cells whose tasks wait for a segment to be fetched. They try again at the next tick.
+    stalled: BTreeSet<CellId>,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -169,6 +172,29 @@ impl Cells {
         }
         // Those that have been interrupted no longer wait for anything.
         dependents.into_iter().for_each(|cell| self.wake(cell));
+    }
+
+    /// Tells each cell how much it may keep in memory.
+    pub fn share_memory(&mut self, limits: Limits, shelf: Arc<dyn Shelf>) {
+        let sizes = self.cells.values().map(|it| it.hot_bytes).collect();
+        let frozen = self.cells.values().map(|it| it.frozen.bytes as u64).sum();
+        let allowance = (limits.allowance(sizes, frozen)).map(|bytes| Allowance { bytes, shelf });
+        (self.cells.values_mut()).for_each(|it| it.allowance.clone_from(&allowance));
+    }
+
+    pub fn has_segments(&self, cell: CellId) -> bool {
+        self.cells
+            .get(&cell)
+            .is_some_and(|it| it.frozen.segments > 0)
+    }
+
+    pub fn wake_stalled(&mut self) {
+        (std::mem::take(&mut self.stalled).into_iter()).for_each(|cell| self.wake(cell));
+    }
+
+    /// The memory that frozen rows have left, and that new ones will take before any other.
+    pub fn spare_bytes(&self) -> u64 {
+        self.cells.values().map(|it| it.spare_bytes as u64).sum()
     }
 
     pub fn has(&self, cell: CellId) -> bool {
@@ -381,7 +407,11 @@ impl Cells {
 
     /// Has `cell` wait for its turn, if it has work.
     pub fn wake(&mut self, cell: CellId) {
-        let Some(hosted) = self.cells.get(&cell) else {
+        let Some(hosted) = self
+            .cells
+            .get(&cell)
+            .filter(|_| !self.stalled.contains(&cell))
+        else {
             return;
         };
         for input in [Input::Version, Input::History] {
@@ -413,7 +443,12 @@ impl Cells {
         };
         let (running, started, timer) = (hosted.running(), host.now(), Instant::now());
         let slice = hosted.task_cost.begin_slice(host);
-        let Some(done) = contain(|| hosted.run(input, || slice.may_go_on(host))) else {
+        let may_go_on = || {
+            let is_stalled = has_paused_for_bytes();
+            self.stalled.extend(is_stalled.then_some(cell));
+            slice.may_go_on(host) && !is_stalled
+        };
+        let Some(done) = contain(|| hosted.run(input, may_go_on)) else {
             let view = hosted.view;
             self.drop_view(view, Setback::Panic);
             return Ok(None);
@@ -507,8 +542,11 @@ impl Cells {
         };
         // A read changes no cell, so a panic costs only that read and its cache.
         let resume = || read.responder.resume(&mut read.answering, cell, may_go_on);
-        let Some(response) = contain(resume) else {
+        let Some(response) = contain(|| unless_absent(resume)) else {
             return ReadSlice::Refused;
+        };
+        let Some(response) = response else {
+            return ReadSlice::AwaitsSegment;
         };
         self.views.entry(view).or_default().work.read_seconds += timer.elapsed().as_secs_f64();
         let Some(response) = response else {
@@ -539,9 +577,14 @@ impl Cells {
         version: Version,
     ) -> Option<(Arc<Program>, Vec<Page>)> {
         let hosted = self.cells.get_mut(&cell);
-        let (cell, _) = hosted.filter(|it| it.applied == version)?.idle()?;
+        let hosted = hosted.filter(|it| it.applied == version)?;
+        let (view, (cell, _)) = (hosted.view, hosted.idle()?);
         // A build can start from a cell that has its history, but has yet to apply its first readable version.
-        cell.end_history();
+        if unless_absent(|| cell.end_history()).is_none() {
+            // It cannot wait here, and is now half changed.
+            self.drop_view(view, Setback::Backlog(0));
+            return None;
+        }
         Some((cell.program().clone(), cell.snapshot()))
     }
 
@@ -675,7 +718,10 @@ impl Cells {
             let sample = StoredCell {
                 rows,
                 bytes,
-                room_bytes: memory_limit.map(|limit| limit.saturating_sub(held - bytes)),
+                // A cell that freezes fits in any room.
+                room_bytes: (memory_limit
+                    .filter(|_| hosted.allowance.is_none() || hosted.frozen.rows == 0))
+                .map(|limit| limit.saturating_sub(held - bytes)),
             };
             Some((hosted.view, **id, sample))
         };
@@ -743,11 +789,13 @@ impl Cells {
             work.state_bytes += bytes as u64;
             work.undo_bytes += hosted.undo_bytes as u64;
             work.stored_rows += rows as u64;
+            work.frozen_bytes += hosted.frozen.bytes as u64;
             if hosted.until == Version::MAX {
                 let total = (newest.entry((hosted.view, hosted.from == Version::MAX))).or_default();
                 let pinned: usize = hosted.pins.iter().map(|(_, bytes)| bytes).sum();
                 // Old versions are kept for others, so the coordinator takes them from those instead.
                 let passing = pinned + hosted.undo_bytes + hosted.netting_bytes();
+                let passing = passing + hosted.spare_bytes + hosted.frozen.unsaved_bytes;
                 *total += bytes.saturating_sub(passing) as u64;
                 work.limited_bytes = work.limited_bytes.max(*total);
             }

@@ -238,7 +238,8 @@ impl Dependent {
             let spans = derivation.spans(&grid.plan);
             (Rc::new(derivation), spans)
         });
-        let page = derivation.read_page(cell, spans.as_ref(), &call.request);
+        let read = || derivation.read_page(cell, spans.as_ref(), &call.request);
+        let page = skewproof_join::unless_absent(read).ok_or("a segment is being fetched")?;
         Ok((page.map_err(|error| error.message)?, derivation.clone()))
     }
 }

@@ -23,7 +23,7 @@ use skewproof_control::{
     CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId, timing,
 };
 use skewproof_hypercube::StoredRows;
-use skewproof_join::{Cell, Inputs, Program};
+use skewproof_join::{Cell, FrozenSize, Inputs, Program};
 use skewproof_net::{Caller, Load, Part, Section};
 use skewproof_serve::Responder;
 use skewproof_slice::Sliced;
@@ -31,6 +31,7 @@ use skewproof_transfer::{Loader, Loading};
 use tokio::time::Instant;
 
 use crate::derived::DerivedInput;
+use crate::freezing::{Allowance, Freezer, hot_bytes};
 use crate::repartition::Repartition;
 use crate::resync::Resync;
 use crate::sampling::Sampling;
@@ -100,6 +101,7 @@ pub enum Done {
 struct Contents {
     cell: Cell,
     history: Loader,
+    freezer: Freezer,
 }
 
 type Task = Sliced<(Box<Contents>, anyhow::Result<Done>)>;
@@ -144,6 +146,12 @@ pub struct Hosted {
     pub undo_bytes: usize,
     /// The bytes of that which only each pinned version needs.
     pub pins: Vec<(Version, usize)>,
+    /// The bytes of that which the newest version needs, and those which frozen rows have left free.
+    pub hot_bytes: usize,
+    pub spare_bytes: usize,
+    pub frozen: FrozenSize,
+    /// `None` if no more of its rows may freeze.
+    pub allowance: Option<Allowance>,
     sampling: Sampling,
     pub task_cost: TaskCost,
     pub readers: Readers,
@@ -155,6 +163,7 @@ impl Hosted {
         let contents = Contents {
             cell: Cell::new(program.clone()),
             history: Loader::default(),
+            freezer: Freezer::default(),
         };
         Self {
             view: program.view().id,
@@ -179,6 +188,10 @@ impl Hosted {
             size: (0, 0),
             undo_bytes: 0,
             pins: Vec::new(),
+            hot_bytes: 0,
+            spare_bytes: 0,
+            frozen: FrozenSize::default(),
+            allowance: None,
             sampling: Sampling::default(),
             task_cost: TaskCost::default(),
             readers: BTreeMap::new(),
@@ -434,14 +447,18 @@ impl Hosted {
             resync.before_version(&mut contents.cell, version);
         }
         let resync = self.resync.take_if(|resync| resync.from <= version);
+        let allowance = self.allowance.clone();
         Ok(Some(Sliced::new(move || {
+            let Contents { cell, freezer, .. } = &mut *contents;
+            let freeze = |cell: &mut Cell| freezer.end_task(cell, allowance);
             let done = apply(
-                &mut contents.cell,
+                cell,
                 (from, is_urgent),
                 cut,
                 &sections,
                 gained,
                 resync,
+                freeze,
             );
             (contents, done)
         })))
@@ -450,13 +467,19 @@ impl Hosted {
     fn start_load(&mut self) -> Option<Task> {
         let (caller, load) = self.loads.front()?.clone();
         let mut contents = self.contents.take()?;
+        let allowance = self.allowance.clone();
         Some(Sliced::new(move || {
-            let Contents { cell, history } = &mut *contents;
+            let Contents {
+                cell,
+                history,
+                freezer,
+            } = &mut *contents;
             let done = (history.advance(cell, &load)).map(|(loading, bytes)| Done::Load {
                 caller,
                 loading,
                 bytes,
             });
+            freezer.end_task(cell, allowance);
             (contents, done)
         }))
     }
@@ -514,6 +537,8 @@ impl Hosted {
             self.size = (cell.state_bytes(), cell.stored_rows());
             self.undo_bytes = cell.undo_bytes();
             self.pins = cell.pins().collect();
+            (self.hot_bytes, self.frozen) = (hot_bytes(cell), cell.frozen_size());
+            self.spare_bytes = cell.spare_bytes() * usize::from(self.frozen.segments > 0);
             self.sampling.take_from(cell);
         }
         let passing = self.netting_bytes() + self.task_cost.bytes();
@@ -578,6 +603,7 @@ fn apply(
     sections: &[Section],
     gained: Vec<Inputs>,
     resync: Option<Box<Resync>>,
+    freeze: impl FnOnce(&mut Cell),
 ) -> anyhow::Result<Done> {
     // All history has arrived by `from`. Sealing the version before again makes it exact, so the views
     // that read this one can be told what has changed since. But a cell that is resynced may have
@@ -608,6 +634,7 @@ fn apply(
         rows +=
             (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
     }
+    freeze(cell);
     cell.seal(cut.version);
     let pinned = &Vec::from_iter(cut.hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
     let held_from = cut.hold.start_for(view);

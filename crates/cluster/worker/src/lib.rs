@@ -19,6 +19,7 @@ mod background;
 mod cells;
 mod changes;
 mod derived;
+mod freezing;
 mod gate;
 mod hosted;
 mod limits;
@@ -50,6 +51,7 @@ use crate::assembly::Assembly;
 use crate::background::Background;
 use crate::cells::Cells;
 use crate::changes::Changes;
+pub use crate::freezing::Limits;
 use crate::gate::{Gate, MAX_DUE_READS};
 use crate::hosted::{CutInfo, Done};
 use crate::reads::Reads;
@@ -62,18 +64,17 @@ const MAX_EARLY_FRAMES: usize = 4096;
 /// Ends a turn even if the clock stands still.
 const MAX_TASKS_IN_A_TURN: usize = 256;
 
-/// Runs a worker. Once its cells hold `memory_limit` bytes, a view is suspended or, if none can be,
-/// the cluster refuses the input of the large ones.
+/// Runs a worker.
 pub async fn run(
     endpoint: Endpoint,
     mut inbox: mpsc::Receiver<Bytes>,
     store: Store,
-    memory_limit: Option<u64>,
+    limits: Limits,
 ) -> anyhow::Result<()> {
     let mut worker = Worker {
         background: Background::new(endpoint.clone(), store),
         endpoint,
-        memory_limit,
+        limits,
         layout: Arc::default(),
         patched: Patched::new(&Layout::default()),
         member: None,
@@ -128,7 +129,7 @@ pub async fn run(
 
 struct Worker {
     endpoint: Endpoint,
-    memory_limit: Option<u64>,
+    limits: Limits,
     layout: Arc<Layout>,
     /// The newest layout that has arrived, still encoded, to which the leader's patches are applied.
     patched: Patched,
@@ -280,6 +281,7 @@ impl Worker {
             self.assembly.add(frame, Instant::now());
         }
         self.cells.adopt(&layout, self.member);
+        (self.cells).share_memory(self.limits, self.background.shelf());
         self.changes.adopt(&layout);
         self.background.stop_cancelled_saves(&self.layout, &layout);
         self.background.adopt(&layout, &self.cells);
@@ -503,10 +505,15 @@ impl Worker {
         }
     }
 
+    fn held_bytes(&self, views: &[ViewWork]) -> u64 {
+        let all: u64 = views.iter().map(|view| view.state_bytes).sum();
+        all.saturating_sub(self.cells.spare_bytes())
+    }
+
     /// The views whose input must be refused to keep this worker near its memory limit, and why.
     fn backpressure(&self, views: &[ViewWork]) -> BTreeMap<ViewId, String> {
-        let held: u64 = views.iter().map(|view| view.state_bytes).sum();
-        let Some(limit) = self.memory_limit.filter(|limit| held >= *limit) else {
+        let held = self.held_bytes(views);
+        let Some(limit) = self.limits.memory.filter(|limit| held >= *limit) else {
             return BTreeMap::new();
         };
         let kept = views.iter().filter_map(|work| {
@@ -529,6 +536,8 @@ impl Worker {
         let since_tick = now - std::mem::replace(&mut self.ticked_at, now);
         (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
         self.reads.drop_unwanted();
+        self.reads.wake_stalled();
+        self.cells.wake_stalled();
         (self.deferred).retain(|(caller, ..)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
         (self.late).retain(|(caller, _)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
         self.gate.review_all(&self.cells);
@@ -546,21 +555,22 @@ impl Worker {
             }
         }
         // This comes before the review, which may drop the very cell that is too large.
-        for (view, cell, sample) in self.cells.samples(self.memory_limit, now) {
+        for (view, cell, sample) in self.cells.samples(self.limits.memory, now) {
             (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
         }
-        let views = (self.cells).review(self.memory_limit, self.endpoint.host().now());
+        let views = (self.cells).review(self.limits.memory, self.endpoint.host().now());
+        (self.cells).share_memory(self.limits, self.background.shelf());
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();
-        let held: u64 = views.iter().map(|view| view.state_bytes).sum();
+        let held = self.held_bytes(&views);
         let limit = if is_short_of_memory {
             Some(0)
         } else {
-            self.memory_limit
+            self.limits.memory
         };
         let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
         let mut report = self.endpoint.report();
         report.too_old = too_old;
-        report.memory_limit = self.memory_limit;
+        report.memory_limit = self.limits.memory;
         report.backpressure = self.backpressure(&views);
         (report.views, report.views_epoch) = (views, self.layout.epoch);
         report.view_seconds = self.background.pace.charges(&self.layout);

@@ -42,6 +42,10 @@ struct Read {
     begun: Option<Box<CellRead>>,
     requests: std::vec::IntoIter<(CellId, Request)>,
     responses: Vec<Response>,
+    /// A copy of the request that has been begun, if its cell has segments.
+    again: Option<(CellId, Request)>,
+    /// Whether it waits until the next tick, for a segment.
+    is_stalled: bool,
     spent: Duration,
     /// The number of its last slice, among those of all reads.
     last_slice: u64,
@@ -63,6 +67,8 @@ pub enum ReadSlice {
     Answered(Response),
     /// The cell is not here, or does not answer for that version.
     Refused,
+    /// It needed a segment that is being fetched, and must start again.
+    AwaitsSegment,
 }
 
 impl Reads {
@@ -85,6 +91,8 @@ impl Reads {
             begun: None,
             requests: requests.into_iter(),
             responses: Vec::new(),
+            again: None,
+            is_stalled: false,
             spent: Duration::ZERO,
             last_slice: 0,
         });
@@ -102,9 +110,9 @@ impl Reads {
         };
         // A read that is not due yet holds nothing back, since it may be one that was given up.
         let reads = self.waiting.iter().enumerate();
-        (reads.filter(|(_, read)| read.begun.is_some() || read.is_due(cells)))
+        (reads.filter(|(_, read)| read.is_stalled || read.begun.is_some() || read.is_due(cells)))
             .filter(is_free)
-            .filter(|(_, read)| read.is_due(cells))
+            .filter(|(_, read)| !read.is_stalled && read.is_due(cells))
     }
 
     pub fn has_due(&self, cells: &Cells) -> bool {
@@ -118,6 +126,10 @@ impl Reads {
     /// Whether a read that involves `cell` is due.
     pub fn has_due_for(&self, cell: CellId, cells: &Cells) -> bool {
         (self.due(cells)).any(|(_, read)| read.cells().any(|its| its == cell))
+    }
+
+    pub fn wake_stalled(&mut self) {
+        self.waiting.iter_mut().for_each(|it| it.is_stalled = false);
     }
 
     pub fn drop_unwanted(&mut self) {
@@ -187,6 +199,7 @@ impl Read {
             && let Some((cell, request)) = self.requests.next()
         {
             let reader = request.is_standing().then_some(self.reader);
+            self.again = cells.has_segments(cell).then(|| (cell, request.clone()));
             let begin = |responder: &mut Responder| responder.begin(self.version, request);
             self.begun = cells.begin_read(cell, reader, self.version, begin);
             if self.begun.is_none() {
@@ -196,7 +209,12 @@ impl Read {
         match (self.begun.take()).map(|begun| cells.resume_read(begun, endpoint.host())) {
             Some(ReadSlice::Unfinished(begun)) => self.begun = Some(begun),
             Some(ReadSlice::Answered(response)) => self.responses.push(response),
-            Some(ReadSlice::Refused) => {
+            // A subscription has lost its cache, so it will be told that it is out of step.
+            Some(ReadSlice::AwaitsSegment) if self.again.is_some() => {
+                let all = self.again.take().into_iter().chain(&mut self.requests);
+                (self.requests, self.is_stalled) = (Vec::from_iter(all).into_iter(), true);
+            }
+            Some(ReadSlice::Refused | ReadSlice::AwaitsSegment) => {
                 let why = format!("a cell no longer holds version {}", self.version);
                 return Some(Reply::Refused(why));
             }

@@ -89,10 +89,12 @@ impl Resync {
     }
 
     fn subtract(&mut self, pages: usize) {
-        let stored = self.stored.iter_mut();
-        for page in stored.flat_map(|stored| stored.drain(stored.len().saturating_sub(pages)..)) {
-            self.netting.subtract(&page.inputs());
-        }
+        let Some(stored) = &mut self.stored else {
+            return;
+        };
+        // A page whose segment is being fetched is left for later. In a task, which can wait, none is.
+        let next = || stored.last()?.try_inputs().inspect(|_| drop(stored.pop()));
+        (std::iter::from_fn(next).take(pages)).for_each(|inputs| self.netting.subtract(&inputs));
     }
 
     /// Inserts the difference into `cell`.

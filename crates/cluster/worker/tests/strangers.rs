@@ -88,7 +88,7 @@ async fn after(notices: Vec<(&str, Notice)>) -> anyhow::Result<(u64, Version)> {
         anyhow::Ok(())
     };
     tokio::select! {
-        outcome = skewproof_worker::run(worker.clone(), inbox, store, None) => outcome?,
+        outcome = skewproof_worker::run(worker.clone(), inbox, store, Default::default()) => outcome?,
         outcome = send => outcome?,
     }
     let report = worker.report();

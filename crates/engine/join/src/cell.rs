@@ -281,7 +281,8 @@ impl Cell {
         let loses_rows = frozen.is_some() || self.program.view.rows_can_leave();
         let removed = loses_rows.then(|| self.remove_vacant_rows() + frozen.unwrap_or(0));
         self.collect_values(removed);
-        self.settle_heavy_keys();
+        let unprofitable = self.heavy.charge();
+        self.settle_heavy_keys(unprofitable);
         self.heavy.seal(version);
         self.tables
             .iter_mut()
@@ -295,11 +296,17 @@ impl Cell {
         self.seal_cold(version);
     }
 
-    /// Makes light the heavy keys that should no longer be heavy.
-    fn settle_heavy_keys(&mut self) {
+    /// Makes some heavy keys light, and any others that have too few fact rows. The join would take those
+    /// for light, so this must follow each removal of rows.
+    pub(crate) fn settle_heavy_keys(&mut self, mut due: Vec<(usize, u32)>) {
         let (program, tables, factors) = (&self.program, &mut self.tables, &mut self.factors);
-        let fan_out = |(relation, row)| table_of(program, tables, factors, relation).chain(row).len;
-        for key @ (relation, row) in self.heavy.settle(fan_out) {
+        let mut fan_out =
+            |(relation, row)| table_of(program, tables, factors, relation).chain(row).len;
+        let least = self.heavy.policy.min_fan_out.max(1);
+        due.extend(self.heavy.keys().filter(|key| fan_out(*key) < least));
+        due.sort_unstable();
+        due.dedup();
+        for key @ (relation, row) in due {
             if self.program.feeds_shrinking(relation) {
                 // An edit that changes nothing brings the key to the join, which finds its terms.
                 self.heavy.is_settling = true;

@@ -150,11 +150,11 @@ impl Cell {
             return;
         };
         let limit = table.forgotten_by(era);
-        self.thaw_due(limit);
+
         loop {
             let due = std::iter::from_fn(|| self.deletions.pop_until(limit));
             let mut rows = Vec::from_iter(due.take(STRIDE));
-            if rows.is_empty() {
+            if rows.is_empty() && !self.thaw_some_due(limit) {
                 break;
             }
             skewproof_slice::spend(rows.len());

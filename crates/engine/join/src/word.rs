@@ -228,6 +228,11 @@ impl Dictionary {
         self.boxes.len * size_of::<Value>() + self.words.allocation_size() + self.text_bytes
     }
 
+    /// The part of [`Self::bytes`] that later values will take.
+    pub fn spare_bytes(&self) -> usize {
+        self.free.len() * size_of::<Value>()
+    }
+
     /// How many values it holds.
     pub fn len(&self) -> usize {
         self.words.len()

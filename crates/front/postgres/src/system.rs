@@ -152,6 +152,7 @@ pub(crate) const TABLES: &[SystemTable] = &[
             ("cells", BigInt),
             ("bytes_received", BigInt),
             ("busy_seconds", Double),
+            ("frozen_bytes", BigInt),
         ],
         source: RowSource::Status(workers),
     },
@@ -404,6 +405,7 @@ fn workers(status: &Status) -> Vec<Row> {
             count(part.cells),
             count(part.bytes_received),
             Value::Double(part.busy_seconds),
+            count(part.frozen_bytes),
         ]
     });
     rows.collect()

@@ -202,10 +202,13 @@ impl LocalCluster {
                     flags.extend(log.iter().cloned().chain(public.into_iter().flatten()));
                 }
                 Role::Worker => flags.extend(
-                    args.memory_limit_mib
-                        .map(|mib| ("--memory-limit-mib", mib.to_string()))
-                        .into_iter()
-                        .chain([("--worker-threads", args.worker_threads.to_string())]),
+                    [
+                        ("--memory-limit-mib", args.memory_limit_mib),
+                        ("--frozen-limit-mib", args.frozen_limit_mib),
+                    ]
+                    .into_iter()
+                    .filter_map(|(flag, mib)| Some((flag, mib?.to_string())))
+                    .chain([("--worker-threads", args.worker_threads.to_string())]),
                 ),
             }
             node.command.extend(

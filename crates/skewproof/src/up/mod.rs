@@ -71,10 +71,15 @@ pub struct Args {
     // Gains workers that refuse work instead of being killed: a backfill that had caused 86 kills
     // in 90 s caused none. Off because we cannot know a worker's share of its machine. Set it,
     // somewhat below that share, on any cluster that matters. See journal/views-apart.md.
-    /// The memory that each worker may use for views. At this size a large view is suspended or, if
-    /// none can be, input is refused.
+    /// The memory that each worker may use for views. Near this size, quiet rows are frozen to disk. If
+    /// that is not enough, a large view is suspended or, if none can be, input is refused.
     #[arg(long)]
     memory_limit_mib: Option<u32>,
+    // Gains a bound on the disk and the store that a runaway view can fill. Off because we cannot know
+    // their sizes. Set it if they are small or shared. See journal/frozen-rows.md.
+    /// The most that each worker may hold in frozen rows, outside its memory. With 0, no row freezes.
+    #[arg(long)]
+    frozen_limit_mib: Option<u32>,
     // Gains a fault that lasts, which is nothing to measure. Off because a cluster should heal by
     // itself. Turn it on to test or watch recovery on the survivors, or to start nodes by hand. See
     // journal/processes.md.
@@ -111,6 +116,7 @@ impl Args {
             kafka_durable: false,
             input_partitions: None,
             memory_limit_mib: None,
+            frozen_limit_mib: None,
             no_restart: false,
             checkpoints: Checkpoints::default(),
             tuning: Tuning::default(),

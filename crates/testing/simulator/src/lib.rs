@@ -20,6 +20,7 @@ mod clients;
 mod elastic;
 mod failover;
 mod first_plan;
+mod frozen;
 mod isolation;
 mod lost_machine;
 mod many;

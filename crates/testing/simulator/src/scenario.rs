@@ -24,7 +24,7 @@ use crate::world::World;
 use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
-    bad_links, elastic, failover, first_plan, isolation, lost_machine, overload, polling,
+    bad_links, elastic, failover, first_plan, frozen, isolation, lost_machine, overload, polling,
     redefinition, sharing, shortened_log, succession, takeover, unheard, wrong_clocks,
 };
 
@@ -73,6 +73,8 @@ pub enum Scenario {
     CalmPolling,
     /// The same under any fault.
     Polling,
+    /// Workers freeze and thaw rows all the time, in one of several other scenarios.
+    Frozen,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
     /// One node loses some of its links, in either direction. The cluster must go on meanwhile.
@@ -142,6 +144,7 @@ impl Run {
         } else {
             crate::strides::prepare(scenario, seed, &mut setup, &random)
         };
+        let scenario = frozen::draw(scenario, &mut setup, &random);
         setup.unions = scenario == Scenario::Unions;
         // Only its views differ.
         let scenario = if setup.unions {
@@ -247,6 +250,7 @@ impl Run {
         spawn_local(clients.clone().keep_reading());
         spawn_local(clients.clone().keep_subscribed(Subject::Producers));
         spawn_local(clients.clone().forget_lost_views());
+        frozen::watch(&self.setup, &self.world);
         let duration = self.setup.duration;
         crate::strides::meddle(clients, &self.setup, random);
         let work = spawn_local(work(clients.clone(), random.within(0..3), duration));
@@ -272,6 +276,7 @@ impl Run {
             Scenario::WrongClocks => {
                 wrong_clocks::play(clients, &nemesis, duration, random).await?
             }
+            Scenario::Frozen => unreachable!("it plays another"),
             Scenario::LostStore => nemesis.lose_the_store().await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::BadLinks => return self.cut_links(work).await,

@@ -24,6 +24,8 @@ pub struct Setup {
     pub duration: Duration,
     /// Whether one stream has enough keys to fill several pages of a cell.
     pub bulky: bool,
+    /// The memory past which a worker freezes rows.
+    pub hot_bytes: Option<u64>,
     /// Whether views keep recent ranges.
     pub ranges: bool,
     /// Whether views read other views.
@@ -67,6 +69,7 @@ impl Setup {
             // A few runs outlast the cluster's longest timeouts.
             duration: random.millis(6000..14_000) * if random.chance(0.05) { 8 } else { 1 },
             bulky: random.chance(0.02),
+            hot_bytes: None,
             ranges: false,
             chains: false,
             unions: false,

@@ -62,6 +62,13 @@ fn ranges_get_their_records_back_when_every_clock_is_put_right() {
 }
 
 #[test]
+fn promises_hold_while_rows_freeze_and_thaw_all_the_time() {
+    let counts = run(Scenario::Frozen, 0..120);
+    assert_covers(&counts, &["migrations", "recoveries", "resyncs"]);
+    assert!(counts["runs with frozen rows"] > 80, "{counts:?}");
+}
+
+#[test]
 fn promises_hold_under_faults() {
     let events = [
         "builds given up",

@@ -75,6 +75,8 @@ pub struct CellLoad {
     pub cpu_fraction: f64,
     /// The rows that a rebuild would insert again.
     pub stored_rows: u64,
+    /// Whether some of those are frozen.
+    pub has_frozen_rows: bool,
     /// How long it has taken to join a row, on average.
     pub row_seconds: f64,
 }

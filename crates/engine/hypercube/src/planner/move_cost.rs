@@ -10,6 +10,7 @@
 //! urgent one stops growing at [`SMALL_CELL_ROWS`], so that no amount of state keeps a hot key
 //! waiting. Rows that are costly to join can still make it slow. One that gains little has its real
 //! price, since warm values come and go, and workers without spare time pay for each in staleness.
+//! So has any that rebuilds a cell with frozen rows, which could take longer than the key stays hot.
 
 use super::CellLoad;
 
@@ -76,7 +77,10 @@ impl MoveCost {
     /// The price of an urgent relief that rebuilds the `disturbed` ones of `cells`.
     pub fn of_urgent_relief(cells: &[CellLoad], disturbed: &[bool]) -> MoveCost {
         let capped = |cell: &CellLoad| CellLoad {
-            stored_rows: cell.stored_rows.min(SMALL_CELL_ROWS),
+            stored_rows: match cell.has_frozen_rows {
+                true => cell.stored_rows,
+                false => cell.stored_rows.min(SMALL_CELL_ROWS),
+            },
             ..*cell
         };
         MoveCost::new(&Vec::from_iter(cells.iter().map(capped)), disturbed)

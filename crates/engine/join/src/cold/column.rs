@@ -182,9 +182,9 @@ fn decimal_digits(words: &[Word]) -> Option<(Form, Vec<Word>)> {
                 return Some(NULL);
             }
             let int = (word ^ SIGN).cast_signed();
-            let size =
-                (f64::from_bits((int ^ int >> 63) as u64) * POWERS_OF_TEN[places] + 0.5) as i64;
-            Some(of_int(size * int.signum())).filter(|digits| of_digits(*digits, places) == word)
+            let size = f64::from_bits((int ^ int >> 63).cast_unsigned());
+            let digits = of_int((size * POWERS_OF_TEN[places] + 0.5) as i64 * int.signum());
+            Some(digits).filter(|digits| of_digits(*digits, places) == word)
         };
         let all = Option::from_iter(words.iter().map(digits))?;
         Some((Form::Decimal(places as u8), all))

@@ -9,7 +9,6 @@ use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use super::file::{SegmentFile, end_piece, read_piece};
-use crate::storage::prefetch;
 
 /// A key sets one bit in each lane of one bucket, as in Parquet's split-block filter.
 type Bucket = [u32; 8];
@@ -34,9 +33,18 @@ fn place(buckets: &[Bucket], hash: u64) -> usize {
     (((hash >> 32) * buckets.len() as u64) >> 32) as usize
 }
 
-#[inline(always)]
-fn bit(hash: u64, lane: usize) -> u32 {
-    1 << ((hash as u32).wrapping_mul(SALTS[lane]) >> 27)
+/// A key's hash, with the bits that it sets. They are the same in every filter, so are worked out once.
+#[derive(Clone, Copy)]
+pub(super) struct Probe(u64, Bucket);
+
+impl Probe {
+    #[inline]
+    pub fn new(hash: u64) -> Self {
+        Self(
+            hash,
+            SALTS.map(|salt| 1 << ((hash as u32).wrapping_mul(salt) >> 27)),
+        )
+    }
 }
 
 pub(super) struct FilterWriter(Vec<Bucket>);
@@ -52,7 +60,7 @@ impl FilterWriter {
     #[inline]
     pub fn add(&mut self, hash: u64) {
         let at = place(&self.0, hash);
-        (self.0[at].iter_mut().enumerate()).for_each(|(lane, bits)| *bits |= bit(hash, lane));
+        (self.0[at].iter_mut().zip(Probe::new(hash).1)).for_each(|(bits, bit)| *bits |= bit);
     }
 
     /// Shrinks it to suit its distinct keys, and appends it to `out`. One that `is_optional` is kept
@@ -111,19 +119,20 @@ impl Filter {
         self.buckets.get().map_or(0, |all| size_of_val(&all[..]))
     }
 
-    /// Drops those of some `keys`, which are indexes into `hashes`, that the segment surely lacks.
-    pub fn narrow(&self, hashes: &[u64], keys: &mut Vec<usize>) {
+    /// Drops those of some `keys`, which are indexes into `probes`, that the segment surely lacks.
+    pub fn narrow(&self, probes: &[Probe], keys: &mut Vec<usize>) {
         let Some(buckets) = self.buckets.get() else {
             return;
         };
-        let (before, bucket) = (keys.len(), |key: usize| {
-            &buckets[place(buckets, hashes[key])]
-        });
-        keys.iter().for_each(|&key| prefetch(bucket(key)));
-        keys.retain(|&key| {
-            let lacks = |lane: usize| bit(hashes[key], lane) & !bucket(key)[lane];
-            (0..4).fold(0, |any, lane| any | lacks(lane)) == 0 && (4..8).all(|it| lacks(it) == 0)
-        });
+        // Without a branch, the cache misses of many keys overlap.
+        let (before, mut kept, all) = (keys.len(), 0, &mut keys[..]);
+        for at in 0..before {
+            let Probe(hash, bits) = probes[all[at]];
+            let [bits, held] = [bits, buckets[place(buckets, hash)]].map(wide::u32x8::from_array);
+            all[kept] = all[at];
+            kept += usize::from((bits & held).simd_eq(bits).to_bitmask() == 0xff);
+        }
+        keys.truncate(kept);
         (self.rejected).store(self.rejected.load(Relaxed) + before - keys.len(), Relaxed);
     }
 

@@ -317,7 +317,9 @@ impl Cell {
             payloads.words[..layout.width.words - layout.keys].fill(0);
             payloads.sums.fill_with(Default::default);
         });
-        self.cold_mut().removed += rows.len();
+        if !matches!(layout.role, Role::Root) {
+            self.cold_mut().removed += rows.len();
+        }
         match layout.role {
             // It is now vacant, and is removed once no version needs it.
             Role::Root => {}

@@ -21,12 +21,13 @@
 //! | `file`, `column`, `block`, `filter`, `record` | a segment's bytes |
 //! | `layout`, `segment`, `liveness`, `cache` | what stays in memory |
 //! | `quiet`, `freeze`, `writer`, `sorter` | the way out |
-//! | `search`, `thaw` | the way back |
+//! | `search`, `thaw`, `due` | the way back |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
 
 mod block;
 mod cache;
 mod column;
+mod due;
 mod file;
 mod filter;
 mod freeze;
@@ -82,7 +83,7 @@ pub(crate) struct Cold {
     /// How many seals there have been, and that number for each readable version since the first.
     seals: u64,
     marks: Vec<(u64, u64)>,
-    /// How many rows have frozen since the last seal.
+    /// How many rows have been removed since the last seal.
     pub removed: usize,
 }
 
@@ -244,7 +245,8 @@ impl Cell {
     pub fn spare_bytes(&self) -> usize {
         (0..=self.tables.len())
             .map(|table| self.numbered(table).spare_bytes())
-            .sum()
+            .sum::<usize>()
+            + self.spare_value_bytes()
     }
 
     /// Ends a version in the cold tier.

@@ -59,8 +59,10 @@ impl Deadlines {
 
 impl Record {
     pub fn equals(&self, block: &PackedBlock, row: usize) -> bool {
+        // `memcmp` is slow on two empty slices, whose addresses are not valid.
         let mut words = self.words.iter().enumerate();
-        words.all(|(column, word)| block.word(row, column) == *word) && block.tail(row) == self.tail
+        words.all(|(column, word)| block.word(row, column) == *word)
+            && block.tail(row).iter().eq(&self.tail)
     }
 }
 

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::block::PackedBlock;
+use super::filter::Probe;
 use super::layout::Layout;
 use super::segment::Segment;
 use super::{Cold, Tier, partition_point};
@@ -70,7 +71,7 @@ impl Tier {
         let hashes = vec![OnceCell::new(); layout.filters.len()];
         let hash = |set: usize| {
             let places = sought.places(&layout.filters[set].0)?;
-            let hash = |key| layout.hash(sought.words(key, &places));
+            let hash = |key| Probe::new(layout.hash(sought.words(key, &places)));
             Some(Vec::from_iter((0..sought.len).map(hash)))
         };
         let (mut blocks, mut keys, mut prefix) = (Vec::new(), Vec::new(), Vec::new());

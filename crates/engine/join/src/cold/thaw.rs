@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use super::block::PackedBlock;
 use super::layout::{Layout, Role, links_to_output, shared_columns, table_number};
-use super::record::{Deadlines, NEVER, RecordReader, due_of, terms_at};
+use super::record::{NEVER, RecordReader, due_of, terms_at};
 use super::search::{Address, Sought};
 use crate::Cell;
 use crate::delta::{IntersectionCache, link_facts};
@@ -162,7 +162,7 @@ impl Cell {
         }
     }
 
-    /// Thaws the live rows of a block that pass a test.
+    /// Thaws the live rows of a block that pass a test, which is shown every row.
     pub(super) fn thaw_block(
         &mut self,
         table: usize,
@@ -179,64 +179,9 @@ impl Cell {
                 .liveness
                 .is_live(tier.position(address, &block, row))
         };
-        let rows = (0..block.rows).filter(|&row| is_live(row) && test(&block, row));
+        let rows = (0..block.rows).filter(|&row| test(&block, row) && is_live(row));
         let found = Vec::from_iter(rows.map(|row| (address, Arc::clone(&block), row)));
         self.thaw(table, found);
-    }
-
-    /// Thaws the rows that are due by a time or, in a table, by an era. Drops those that are gone.
-    pub(crate) fn thaw_due(&mut self, now: i64) {
-        for table in Vec::from_iter(self.tables_that_freeze()) {
-            for segment in 0..self.tier(table).segments.len() {
-                if self.tier(table).segments[segment].next_deadline <= now.min(NEVER - 1) {
-                    self.thaw_due_in(table, segment, now.min(NEVER - 1));
-                }
-            }
-        }
-    }
-
-    fn thaw_due_in(&mut self, table: usize, segment: usize, now: i64) {
-        let layout = Arc::clone(&self.tier(table).layout);
-        for block in 0..self.tier(table).segments[segment].deadlines.len() {
-            let held = &mut self.tier_mut(table).segments[segment];
-            let Deadlines { due, mut gone } = held.deadlines[block];
-            let mut next = if due <= now { NEVER } else { due };
-            if gone <= now {
-                (held.copies[0].rows_of(block)).for_each(|at| _ = held.liveness.leave(at, None));
-                gone = NEVER;
-            } else if due <= now {
-                self.thaw_block(
-                    table,
-                    Address {
-                        segment,
-                        order: 0,
-                        block,
-                    },
-                    |block, row| {
-                        let due = due_of(&layout, block, row);
-                        next = if due > now { next.min(due) } else { next };
-                        due <= now
-                    },
-                );
-            }
-            // Rows that have yet to enter would be missed.
-            let entering = self
-                .cold()
-                .round
-                .as_ref()
-                .and_then(|round| round.entering());
-            let held = &mut self.tier_mut(table).segments[segment];
-            if entering != Some(held.serial) {
-                held.deadlines[block] = Deadlines { due: next, gone };
-            }
-        }
-        let held = &mut self.tier_mut(table).segments[segment];
-        held.next_deadline = held
-            .deadlines
-            .iter()
-            .map(Deadlines::first)
-            .min()
-            .unwrap_or(NEVER);
     }
 
     fn thaw(&mut self, table: usize, mut found: Vec<Found>) {
@@ -285,7 +230,8 @@ impl Cell {
         let rows = self.numbered_mut(table).locate(records.batch(), rows);
         for ((alias, relation), panes) in layout.relations.iter().zip(&panes) {
             if relation.has_slices {
-                self.restore_panes(*alias, panes.batch(), &mut records, rows);
+                let is_never_due = |at: usize| due_of(layout, &found[at].1, found[at].2) == NEVER;
+                self.restore_panes(*alias, panes.batch(), &mut records, rows, is_never_due);
             }
         }
         self.edit_numbered(table, rows, |at, stored| {

@@ -92,10 +92,24 @@ impl Cell {
     /// that come. The next version to be sealed is then the view at that time. Time never goes back,
     /// so an earlier one than before has no effect.
     pub fn expire(&mut self, time_micros: i64) {
-        if !self.program.view.ranges.is_empty() {
-            self.thaw_due(time_micros);
-        }
         self.now = self.now.max(time_micros);
+        self.expire_hot_rows();
+        while self.cold.is_some() && !self.program.view.ranges.is_empty() {
+            // The rows that a join has thawed may be due too.
+            let has_due = |panes: &Panes| panes.slots.calendar.has_due(self.now);
+            if !self.panes.iter().flatten().any(has_due) && !self.thaw_some_due(self.now) {
+                break;
+            }
+            self.expire_hot_rows();
+            let removed = self.remove_vacant_rows();
+            self.settle_heavy_keys(Vec::new());
+            self.cold
+                .iter_mut()
+                .for_each(|cold| cold.removed += removed);
+        }
+    }
+
+    fn expire_hot_rows(&mut self) {
         let mut rows = Vec::new();
         for alias in 0..self.panes.len() {
             for stride in 1.. {
@@ -143,13 +157,14 @@ impl Cell {
     }
 
     /// Gives some `records` that are thawing into `rows` their `panes` back, each of which names its
-    /// record. A pane that has expired meanwhile was in no term, so it is dropped without a join.
+    /// record. A record that `is_in_no_term` loses the panes that have expired meanwhile, without a join.
     pub(crate) fn restore_panes(
         &mut self,
         alias: usize,
         panes: Batch<'_>,
         records: &mut Block,
         rows: &[u32],
+        is_in_no_term: impl Fn(usize) -> bool,
     ) {
         let Some(held) = &mut self.panes[alias] else {
             unreachable!("an alias with a range has panes");
@@ -161,7 +176,7 @@ impl Cell {
             let (at, expiry) = (panes::row_of(pane.words) as usize, expiry_of(pane.words));
             let head = &mut records.row_mut(at).words[head];
             held.add(form, rows[at], head, expiry, pane.after(PANE_HEADER), boxes);
-            expired.extend((expiry <= self.now).then_some(at));
+            expired.extend((expiry <= self.now && is_in_no_term(at)).then_some(at));
         }
         expired.dedup();
         for at in expired {

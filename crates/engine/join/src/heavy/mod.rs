@@ -171,9 +171,8 @@ impl HeavyKeys {
         }
     }
 
-    /// Charges the keys for the version that is ending, and returns those that must now become light:
-    /// the ones that no longer pay, and those whose `fan_out` has fallen too low.
-    pub fn settle(&mut self, mut fan_out: impl FnMut(DimensionKey) -> u32) -> Vec<DimensionKey> {
+    /// Charges the keys for the version that is ending, and returns those that no longer pay.
+    pub fn charge(&mut self) -> Vec<DimensionKey> {
         let (policy, mut due) = (self.policy, Vec::new());
         self.candidates.retain(|_, credit| {
             *credit = policy.fade(*credit);
@@ -184,12 +183,14 @@ impl HeavyKeys {
             if !heavy.is_some_and(|heavy| heavy.settle(&policy)) {
                 self.candidates.insert(key, policy.penalty());
                 due.push(key);
-            } else if fan_out(key) < policy.min_fan_out.max(1) {
-                due.push(key);
             }
         }
-        due.sort_unstable();
         due
+    }
+
+    /// The keys that are heavy now.
+    pub fn keys(&self) -> impl Iterator<Item = DimensionKey> {
+        self.active.keys().copied()
     }
 
     /// Makes a key light from the next version on. The caller must add what is pending to the root rows.

@@ -13,7 +13,7 @@ use super::{FactorRow, Measure, Reading, as_double, as_type};
 use crate::FIRST_FROZEN_ID;
 use crate::cold::{Address, Cold, RecordReader, Sought, Tier};
 use crate::storage::{Block, STRIDE};
-use crate::word::{Boxes, NULL, Word, is_plain};
+use crate::word::{Boxes, Dictionary, NULL, Word, is_plain};
 
 /// The root factor's segments at one version.
 #[derive(Clone, Copy)]
@@ -257,15 +257,15 @@ impl<'a> Reading<'a> {
         let Some(frozen) = self.frozen() else {
             return Some((Vec::new(), 0));
         };
-        let (types, mut boxes) = (&self.relation(0).types, Boxes::default());
+        let (types, mut values) = (&self.relation(0).types, Dictionary::default());
         let resolve = |(key, value): &(usize, Value)| {
             let column = *self.cell.program.key_columns.get(*key)?;
-            Some((column, boxes.push(as_type(value, types[column])?)))
+            Some((column, values.intern(&as_type(value, types[column])?)))
         };
         let Some(fixed) = Option::<Vec<_>>::from_iter(fixed.iter().map(resolve)) else {
             return Some((Vec::new(), 0));
         };
-        let layout = &frozen.tier.layout;
+        let (layout, boxes) = (&frozen.tier.layout, values.into_boxes());
         let columns = &layout.longest_prefix(&Vec::from_iter(fixed.iter().map(|it| it.0)));
         let given = columns
             .iter()

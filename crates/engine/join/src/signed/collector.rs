@@ -8,7 +8,7 @@ use crate::Cell;
 use crate::delta::IntersectionCache;
 use crate::payload::PayloadLayout;
 use crate::plan::Home;
-use crate::storage::{RowSet, Width};
+use crate::storage::{RowSet, Table, Width};
 use crate::word::{Word, is_boxed};
 
 /// A collection starts when the garbage could be one part in this many of the state.
@@ -75,6 +75,11 @@ impl Cell {
         self.collector.removed += removed.unwrap_or(0);
         let values = self.dictionary.len();
         let suspects = match removed {
+            // A row that has frozen may have held many.
+            Some(_) if self.cold.is_some() => {
+                let of_rows = (values as f64 * self.share_removed(0)) as usize;
+                values.min(values - self.collector.values + of_rows)
+            }
             // A new value may have displaced another, and a removed row may have held one.
             Some(_) => values.min(values - self.collector.values + self.collector.removed),
             // Keys stay for good.
@@ -94,6 +99,25 @@ impl Cell {
             values: self.dictionary.len(),
             removed: 0,
         };
+    }
+
+    /// The share of all rows that have been removed since the last collection, if these go too.
+    fn share_removed(&self, more: usize) -> f64 {
+        let factors = self.factors.iter().map(|factor| &factor.table);
+        let used: usize = self
+            .tables
+            .iter()
+            .chain(factors)
+            .map(Table::used_rows)
+            .sum();
+        (self.collector.removed + more) as f64 / (self.collector.removed + used).max(1) as f64
+    }
+
+    /// About the memory of the boxed values that have been collected, or that soon will be.
+    pub(crate) fn spare_value_bytes(&self) -> usize {
+        let (all, free) = (self.dictionary.bytes(), self.dictionary.spare_bytes());
+        let share = self.share_removed(self.factors[0].table.vacancies());
+        free + ((all - free) as f64 * share) as usize
     }
 
     /// The keys of lookups and of the least failures need no marking: other rows hold their words.

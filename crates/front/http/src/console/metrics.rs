@@ -153,6 +153,8 @@ const WORKER: &[Metric<WorkerStatus>] = &[
         |_, work| Some(work.busy_seconds)),
     ("worker_state_bytes", "Memory held by the view's cells on the worker.",
         |_, work| Some(work.state_bytes as f64)),
+    ("worker_frozen_bytes", "Size of the segments that hold the view's frozen rows on the worker.",
+        |_, work| Some(work.frozen_bytes as f64)),
 ];
 
 fn checkpoint<'a>(seen: &'a Observation, view: &ViewSummary) -> Option<&'a CheckpointStatus> {

@@ -49,6 +49,7 @@ pub struct World {
     random: Random,
     policy: Policy,
     worker_threads: &'static [u16],
+    limits: worker::Limits,
     /// A node that exits with an error containing this text is restarted, and its exit does not
     /// fail the run.
     expected_exit: Option<&'static str>,
@@ -93,6 +94,10 @@ impl World {
             random: random.fork(),
             policy: setup.policy.clone(),
             worker_threads: setup.worker_threads,
+            limits: worker::Limits {
+                hot: setup.hot_bytes,
+                ..Default::default()
+            },
             expected_exit,
             machines: Rc::default(),
             running: Rc::default(),
@@ -173,7 +178,9 @@ impl World {
                     vec![coordinator::run(endpoint, inbox, log, store, policy).boxed_local()]
                 }
                 Role::Router => vec![router::run(endpoint, inbox, log, store).boxed_local()],
-                Role::Worker => vec![worker::run(endpoint, inbox, store, None).boxed_local()],
+                Role::Worker => {
+                    vec![worker::run(endpoint, inbox, store, self.limits).boxed_local()]
+                }
                 Role::Gateway => {
                     let (handle, tasks) = Client::new(endpoint, inbox, log);
                     client = Some(handle);
