@@ -5,7 +5,7 @@ PostgreSQL, and our own read of the same text, gave the highest. So it was with 
 
 **The cause.** A view's subqueries have no order, and ties are decided by the select list. The standard allows that, but PostgreSQL keeps the inner order, and people rely on it.
 
-**The fix.** Such a view [is refused](../crates/language/sql/src/lower/inner_order.rs) with `0A000`, and the message asks for an `ORDER BY` of its own. Only the gateway checks this, before
+**The fix.** Such a view [is refused](../crates/language/sql/src/lower/first_rows.rs) with `0A000`, and the message asks for an `ORDER BY` of its own. Only the gateway checks this, before
 the definition is logged, so old logs replay as they did. A tester of the fix found that it missed an order that comes through a join or a `UNION ALL`, which it now sees.
 It also refused to replace the source of an older view of this kind, which `old_definitions.rs` now tries.
 

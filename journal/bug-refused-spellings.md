@@ -30,7 +30,6 @@ These should run, or fail with `0A000`. None gives a wrong answer.
 | `FETCH FIRST (2) ROWS ONLY` | `42601` | The parser wants a bare value. | `LIMIT 2` |
 | `FROM ONLY t` | `42P01` | The parser takes `ONLY` for a table's name. | `FROM t` |
 | `FETCH c` | `42601` | The parser wants a direction. | `FETCH NEXT FROM c` |
-| `- +a` or `~ -a + b`, in a view that is rewritten | `42601` | The signs still print as one operator. | `-(+a)` |
 | `SELECT k, a FROM t GROUP BY k`, where `k` is the primary key | `42803` | A key does not cover the other columns. | `GROUP BY k, a` |
 
 No fix was built. The first four are in rules of the parser that our dialect does not hook, and a logged definition may read a relation that is named `only`. The last would be a new feature.

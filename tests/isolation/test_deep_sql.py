@@ -88,7 +88,7 @@ def test_the_deepest_view_of_each_form_works_through_a_restart(tmp_path):
 
         def answers():
             with cluster.connect() as connection:
-                return [patiently(lambda: connection.execute(f"SELECT * FROM {view}").fetchall()) for view in views]
+                return [patiently(lambda: sorted(connection.execute(f"SELECT * FROM {view}"), key=repr)) for view in views]
 
         before = answers()
         assert sum(len(rows) == 1 for rows in before) >= 30

@@ -21,7 +21,6 @@ def tables(cluster):
         "SELECT k FROM t ORDER BY k FETCH FIRST (2) ROWS ONLY",
         "SELECT k FROM ONLY t",
         "SELECT k, f FROM t GROUP BY k",
-        "CREATE MATERIALIZED VIEW signs AS SELECT - +k AS n FROM t ORDER BY k LIMIT 3",
         "BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH c",
     ],
 )

@@ -25,10 +25,10 @@ def secured(tmp_path_factory):
 
 def test_an_owner_cannot_supply_the_inner_view_of_anothers_view(secured):
     secured.sql("CREATE MATERIALIZED VIEW report AS SELECT max(n) FROM (SELECT k, count(*) AS n FROM s GROUP BY k) counts")
-    ((definition,),) = secured.sql("SELECT definition FROM skewproof.views WHERE view = 'report#1'")
+    assert secured.sql("SELECT count(*) FROM skewproof.views WHERE view = 'report#1'") == [(1,)]
     secured.sql("DROP MATERIALIZED VIEW report")
     with secured.connect(user="ann") as ann, pytest.raises(psycopg.errors.InsufficientPrivilege, match="#"):
-        ann.execute(definition)
+        ann.execute('CREATE MATERIALIZED VIEW "report#1" AS SELECT k, count(*) AS n FROM s GROUP BY k')
 
 
 def test_only_an_administrator_gives_a_view_away_and_only_its_owner_renames_it(secured):

@@ -114,20 +114,20 @@ def test_only_a_column_of_its_own_query_is_compared_by_itself_in_a_list(both):
 
 
 @pytest.mark.parametrize(
-    "query, verdict",
+    "query",
     [
-        ("SELECT k FROM t WHERE c IN ('y', (SELECT max(s) FROM t))", REFUSED),
-        ("SELECT k FROM t o WHERE EXISTS (SELECT 1 FROM t i WHERE i.k = o.k AND i.c IN (o.s, 'y'))", REFUSED),
-        ("SELECT k FROM t WHERE k IN (7, (SELECT count(*) FROM t))", AGREES),
-        ("SELECT k FROM t WHERE s IN ('y', (SELECT max(s) FROM t))", AGREES),
-        ("SELECT k FROM (SELECT k, c, 'ab '::text AS padded FROM t) u WHERE c IN (padded, 'x')", AGREES),
+        "SELECT k FROM t WHERE c IN ('y', (SELECT max(s) FROM t))",
+        "SELECT k FROM t o WHERE EXISTS (SELECT 1 FROM t i WHERE i.k = o.k AND i.c IN (o.s, 'y'))",
+        "SELECT k FROM t WHERE k IN (7, (SELECT count(*) FROM t))",
+        "SELECT k FROM t WHERE s IN ('y', (SELECT max(s) FROM t))",
+        "SELECT k FROM (SELECT k, c, 'ab '::text AS padded FROM t) u WHERE c IN (padded, 'x')",
     ],
 )
-def test_a_view_gives_a_list_the_same_meaning_or_is_refused(both, query, verdict):
+def test_a_view_gives_a_list_the_same_meaning(both, query):
     created = run(both[0], f"CREATE MATERIALIZED VIEW listed AS {query}")
     try:
-        ours = created if verdict == REFUSED else run_when_live(both[0], "SELECT * FROM listed")
-        assert judge(ours, run(both[1], query)) == verdict, created
+        ours = run_when_live(both[0], "SELECT * FROM listed")
+        assert judge(ours, run(both[1], query)) == AGREES, created
     finally:
         both[0].execute("DROP MATERIALIZED VIEW IF EXISTS listed")
 

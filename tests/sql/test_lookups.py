@@ -33,6 +33,14 @@ ANSWERED = [
     # An aggregate of no rows is still a row.
     "SELECT k FROM l WHERE (SELECT count(*) FROM r WHERE r.k = l.k) = 0",
     "SELECT k, s.* FROM l, LATERAL (SELECT count(*) + l.n, max(n), 1 AS one FROM r WHERE r.k = l.k HAVING count(*) < 2) s",
+    # Any operator can read the outer row.
+    "SELECT k, (SELECT sum(a.n + b.k) FROM r a FULL JOIN (SELECT * FROM r WHERE k < l.k) b USING (big)) FROM l",
+    "SELECT k, (SELECT count(b.k) FROM r a LEFT JOIN r b ON b.k = a.k + l.k) FROM l",
+    "SELECT k, s.* FROM l, LATERAL (SELECT big, count(*) FROM r WHERE r.k >= l.k GROUP BY ROLLUP (big)) s",
+    "SELECT k, s.* FROM l, LATERAL (SELECT DISTINCT big FROM r WHERE r.k > l.k UNION VALUES (l.n), (4) ORDER BY 1 OFFSET 1) s",
+    # Arrays.
+    "SELECT ARRAY(SELECT n FROM r WHERE r.k = l.k ORDER BY n) FROM l",
+    "SELECT (SELECT ARRAY[n] FROM r WHERE r.k = l.k) FROM l WHERE k <> 3",
     # Two integers equal one double.
     "SELECT k, (SELECT count(*) FROM r WHERE r.big = l.f) FROM l",
     "SELECT l.k, r.k AS other FROM l LEFT JOIN r ON (r.k + 16777215)::real = l.k + 16777215",
@@ -60,9 +68,7 @@ INVALID = [
 ]
 
 REFUSED = {
-    "SELECT ARRAY(SELECT n FROM r WHERE r.k = l.k) FROM l": "ARRAY(SELECT",
-    "SELECT (SELECT sum(l.n) FROM r LIMIT 1) FROM l": "only the enclosing query's columns",
-    "SELECT (SELECT ARRAY[n] FROM r WHERE r.k = l.k) FROM l": "subquery of arrays",
+    "SELECT (SELECT sum(l.n) FROM r LIMIT 1) FROM l": "only an enclosing query's columns",
 }
 
 

@@ -80,7 +80,6 @@ def test_drawn_reads_give_what_postgresql_does(both, seed):
         ("SELECT (SELECT max(few.k)) FROM few", "enclosing"),
         ("SELECT (SELECT n FROM many LIMIT few.k) FROM few", "LIMIT"),
         ("SELECT count(DISTINCT k) OVER () FROM few", "DISTINCT"),
-        ("SELECT k FROM few WHERE (k, n) < ANY (SELECT k, n FROM many)", "row"),
         ("SELECT * FROM few ANTI JOIN many USING (k)", "ANTI"),
         ("SELECT k FROM few QUALIFY rank() OVER () = 1", "QUALIFY"),
         ("SELECT k FROM few GROUP BY DISTINCT k", "GROUP BY DISTINCT"),

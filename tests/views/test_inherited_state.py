@@ -90,6 +90,17 @@ def test_edited_views_equal_those_that_are_built_from_the_whole_input(cluster: C
     check()
 
 
+def test_a_view_that_kept_only_its_first_rows_cannot_hand_on_others(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW v AS SELECT k FROM s ORDER BY k LIMIT 2")
+    cluster.sql("INSERT INTO s SELECT generate_series(1, 50)")
+    cluster.sql("ALTER STREAM s SET (retention = '1 second')")
+    await_trimming(cluster)
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k FROM s ORDER BY k LIMIT 20")
+    cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT k AS least FROM s ORDER BY k LIMIT 2")
+    assert cluster.sql("SELECT * FROM v ORDER BY 1") == [(1,), (2,)]
+
+
 def test_a_retention_that_is_set_later_knows_the_times_of_earlier_records(cluster: Cluster) -> None:
     recent = "AS SELECT count(*) FROM {} WHERE ts > now() - INTERVAL '1 second'"
     cluster.sql("CREATE STREAM s (spare INT, ts TIMESTAMPTZ); CREATE STREAM ahead (ts TIMESTAMPTZ)")

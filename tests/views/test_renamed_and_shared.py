@@ -19,8 +19,7 @@ def test_a_replacement_does_not_point_a_dependent_at_whatever_took_a_renamed_vie
     )
     cluster.sql(f"CREATE OR REPLACE {define}")
     cluster.sql("ALTER VIEW p RENAME TO p_old; CREATE MATERIALIZED VIEW p AS SELECT k, -x AS x FROM t")
-    with pytest.raises(psycopg.errors.DependentObjectsStillExist, match="renamed"):
-        cluster.sql(f"CREATE OR REPLACE {define}")
+    cluster.sql(f"CREATE OR REPLACE {define}")
     assert cluster.sql("SELECT * FROM d") == [(1, 10)]
 
 

@@ -15,10 +15,34 @@ LENGTHS = ["day", "month", "year", "quarter", "week", "hour", "minute", "second"
 FIELDS = ["epoch", *LENGTHS, "dow", "isodow", "doy", "isoyear"]
 ZONES = ["UTC", "Europe/Berlin", "America/New_York", "asia/kolkata", "Australia/Lord_Howe"]
 LIKE = ["s%", "%o_w%", "_e", "%", "100\\%%", "H%S", "%é%", ""]
-CHAINS = ["s", "^h.l+", "([a-z]+) (\\w*)$", "b*", "[^[:alpha:]]", "\\d{1,2}", "(a.?)c", "\\yw", "[]a-c-]+", "\\S\\s?", "É", "x*$", "", "\\."]
+CHAINS = [
+    "s",
+    "^h.l+",
+    "([a-z]+) (\\w*)$",
+    "b*",
+    "[^[:alpha:]]",
+    "\\d{1,2}",
+    "(a.?)c",
+    "\\yw",
+    "[]a-c-]+",
+    "\\S\\s?",
+    "É",
+    "x*$",
+    "",
+    "\\.",
+]
 PATTERNS = [*CHAINS, "^(se|hosts)$", "(?:abc){2}", "o.+?d", "(a|b)+,", "^$", "o.l"]
-FORMATS = ["YYYY-MM-DD", "YYYY-MM-DD HH24:MI:SS.MS", 'IYYY-"W"IW-ID', "FMDay, FMDD FMMonth YY", "Dy Mon dd hh12:mi am US", "MONTH day DDD D WW Q",
-           'yyyy-mm-dd"T"HH24:MI:SSOF TZ TZH:TZM', "FMHH:FMMI FMMS FMYYYY FMOF tz DY", ""]
+FORMATS = [
+    "YYYY-MM-DD",
+    "YYYY-MM-DD HH24:MI:SS.MS",
+    'IYYY-"W"IW-ID',
+    "FMDay, FMDD FMMonth YY",
+    "Dy Mon dd hh12:mi am US",
+    "MONTH day DDD D WW Q",
+    'yyyy-mm-dd"T"HH24:MI:SSOF TZ TZH:TZM',
+    "FMHH:FMMI FMMS FMYYYY FMOF tz DY",
+    "",
+]
 READABLE_FORMATS = ["YYYY-MM-DD HH24:MI:SS.US", "YYYY-MM-DD", "dd/mm/yyyy hh24:mi", "YYYYMMDD", "YYYY-MM"]
 COUNTS = [3, 0, 1, 2, 7, -1, -2, 20]
 
@@ -30,15 +54,27 @@ CONSTANTS = {
     **{(name, 1): COUNTS for name in ["repeat", "lpad", "rpad", "round", "trunc"]},
     **{(name, 1): [1, 1, 1, 0, 2] for name in ["array_length", "array_lower", "array_upper"]},
     ("parse_ident", 0): ["public.v", ' "A.b""c" . É_1$', "a..b", "1a", '""'],
-    ("date_trunc", 0): LENGTHS, ("date_trunc", 2): ZONES, ("timezone", 0): ZONES, ("to_char", 1): FORMATS,
-    ("substring", 1): CHAINS, ("regexp_replace", 1): CHAINS, ("regexp_replace", 2): ["-", "\\&x", "<\\2\\1>", "\\\\\\n", ""],
-    ("regexp_replace", 3): ["g", "", "i", "gi"], ("string_to_array", 1): [",", "", " ", None, "bc"], ("split_part", 1): [",", "", " "],
+    ("date_trunc", 0): LENGTHS,
+    ("date_trunc", 2): ZONES,
+    ("timezone", 0): ZONES,
+    ("to_char", 1): FORMATS,
+    ("regexp_match", 1): CHAINS,
+    ("regexp_match", 2): ["", "i"],
+    ("substring", 1): CHAINS,
+    ("regexp_replace", 1): CHAINS,
+    ("regexp_replace", 2): ["-", "\\&x", "<\\2\\1>", "\\\\\\n", ""],
+    ("regexp_replace", 3): ["g", "", "i", "gi"],
+    ("string_to_array", 1): [",", "", " ", None, "bc"],
+    ("split_part", 1): [",", "", " "],
 }
 
 
 def parse_accepted(rows):
     """From the rows of `skewproof.functions`."""
-    return [Accepted(kind, name, tuple(filter(None, takes.split(", "))) if returns else None, returns) for kind, name, takes, returns in rows]
+    return [
+        Accepted(kind, name, tuple(filter(None, takes.split(", "))) if returns else None, returns)
+        for kind, name, takes, returns in rows
+    ]
 
 
 class Expressions:
@@ -129,16 +165,48 @@ class Expressions:
         places, length = self.rng.randint(0, 6), self.rng.randint(1, 6)
         return {
             "column": [f"«{pick(*COLUMNS)}»"],
-            "literal": [self.constant(ty), f"{ty} {quoted(POOLS[ty][0][0])}", "-2147483648", "-(2147483648)", "1e3", ".5", "E'a\\tb'", "$$it's$$"],
+            "literal": [
+                self.constant(ty),
+                f"{ty} {quoted(POOLS[ty][0][0])}",
+                "-2147483648",
+                "-(2147483648)",
+                "1e3",
+                ".5",
+                "E'a\\tb'",
+                "$$it's$$",
+            ],
             "parentheses": [f"(({a}))"],
             "AND, OR, NOT": [f"{test} AND NOT «yes»", f"«yes» OR {test} AND «i» > 2", f"NOT {a} = {b} OR «yes»"],
-            "row comparison": [f"{row} {order} {other}", f"{row} {no}IN ({other}, ({c}, 2))", f"{row} IS {no}NULL", f"{row} IS {no}DISTINCT FROM {other}"],
-            "operator": ["«i» + «j» * «b» % 7 - - «n»", "- «f» ^ 2", "~ «i» + 1", "«i» | «j» & 6 << 1", "«yes» = «s» ~ 'e'", "«s» ~ 'e' || 'x'",
-                         "«s» || «i» + 1", "«s» OPERATOR(pg_catalog.~) '^h' AND true"],
+            "row comparison": [
+                f"{row} {order} {other}",
+                f"{row} {no}IN ({other}, ({c}, 2))",
+                f"{row} IS {no}NULL",
+                f"{row} IS {no}DISTINCT FROM {other}",
+            ],
+            "operator": [
+                "«i» + «j» * «b» % 7 - - «n»",
+                "- «f» ^ 2",
+                "~ «i» + 1",
+                "«i» | «j» & 6 << 1",
+                "«yes» = «s» ~ 'e'",
+                "«s» ~ 'e' || 'x'",
+                "«s» || «i» + 1",
+                "«s» OPERATOR(pg_catalog.~) '^h' AND true",
+            ],
             "call": [f"pg_catalog.length({s})", f"UPPER({s})"],
-            "CAST": [f"{of(pick(*WIDENINGS[0]))}::numeric({pick(5, 20, 38)},{places % 5})", f"{time}::timestamp({places})",
-                     f"{time}::timestamptz({places})", f"{a}::varchar({length})::text", f"{i}::pg_catalog.int8", "ARRAY[]::text[]", f"ARRAY[{i}, '7']::float8[]"],
-            "INTERVAL": [f"INTERVAL {quoted(pick(*sum(POOLS['interval'], [])))}", f"{time} - INTERVAL '{length}' {pick('YEAR', 'MONTH', 'DAY', 'HOUR', 'MINUTE', 'SECOND')}"],
+            "CAST": [
+                f"{of(pick(*WIDENINGS[0]))}::numeric({pick(5, 20, 38)},{places % 5})",
+                f"{time}::timestamp({places})",
+                f"{time}::timestamptz({places})",
+                f"{a}::varchar({length})::text",
+                f"{i}::pg_catalog.int8",
+                "ARRAY[]::text[]",
+                f"ARRAY[{i}, '7']::float8[]",
+            ],
+            "INTERVAL": [
+                f"INTERVAL {quoted(pick(*sum(POOLS['interval'], [])))}",
+                f"{time} - INTERVAL '{length}' {pick('YEAR', 'MONTH', 'DAY', 'HOUR', 'MINUTE', 'SECOND')}",
+            ],
             "CASE": [f"CASE WHEN {test} THEN {a} ELSE {b} END", f"CASE {a} WHEN {b} THEN {i} WHEN {c} THEN 2.50 END"],
             "IS NULL": [f"{a} IS {no}NULL", f"{a} ISNULL", f"{a} NOTNULL"],
             "IS TRUE, FALSE, UNKNOWN": [f"{test} IS {no}{pick('TRUE', 'FALSE', 'UNKNOWN')}"],
@@ -146,16 +214,31 @@ class Expressions:
             "IN": [f"{a} {no}IN ({b}, {pick(c, 'NULL')})"],
             "BETWEEN": [f"{a} {no}BETWEEN {b} AND {c}"],
             "LIKE, ILIKE": [f"{s} {no}{pick('LIKE', 'ILIKE')} {quoted(pick(*LIKE))}", f"{s} LIKE '%!%!_' ESCAPE '!'"],
-            "ANY, ALL": [f"{a} {order} {pick('ANY', 'SOME', 'ALL')} ({pick(of(ty + '[]'), self.constant(ty + '[]'), quoted(self.text_of(ty + '[]')))})"],
+            "ANY, ALL": [
+                f"{a} {order} {pick('ANY', 'SOME', 'ALL')} ({pick(of(ty + '[]'), self.constant(ty + '[]'), quoted(self.text_of(ty + '[]')))})"
+            ],
             "ARRAY": [f"ARRAY[{a}, {b}, NULL]"],
             "subscript": [f"{of(ty + '[]')}[{pick(i, '1', '-1')}]"],
             "AT TIME ZONE": [f"{time} AT TIME ZONE '{pick(*ZONES)}'", f"{time} AT TIME ZONE 'UTC' AT TIME ZONE '{pick(*ZONES)}'"],
             "COLLATE": [f'{s} COLLATE "C" < «u»'],
             "EXTRACT": [f"EXTRACT({pick(*FIELDS)} FROM {time})", f"floor(extract(epoch from {time})/300)*300"],
             "POSITION": [f"POSITION('l' IN {s})"],
-            "SUBSTRING": [f"SUBSTRING({s} FROM {i} FOR {length})", f"SUBSTRING({s} FOR {i})", f"SUBSTRING({s} FROM {quoted(pick(*CHAINS))})"],
-            "TRIM": [f"TRIM({pick('BOTH', 'LEADING', 'TRAILING')} 'sh ' FROM {s})", f"TRIM({s})", f"TRIM(LEADING FROM {s})", f"TRIM(TRAILING {s}, 'ec')"],
+            "SUBSTRING": [
+                f"SUBSTRING({s} FROM {i} FOR {length})",
+                f"SUBSTRING({s} FOR {i})",
+                f"SUBSTRING({s} FROM {quoted(pick(*CHAINS))})",
+            ],
+            "TRIM": [
+                f"TRIM({pick('BOTH', 'LEADING', 'TRAILING')} 'sh ' FROM {s})",
+                f"TRIM({s})",
+                f"TRIM(LEADING FROM {s})",
+                f"TRIM(TRAILING {s}, 'ec')",
+            ],
             **{name: [f"{name}({a}, {b}, {c})", f"{name}(NULL, {a})"] for name in ["coalesce", "greatest", "least", "concat"]},
+            "format": [f"format('%s %% %L %1$-9s|', {a}, {b})", f"format({s}, {a})"],
+            "to_jsonb": [f"to_jsonb({a})", f"to_jsonb({of(ty + '[]')})"],
+            "jsonb_build_array": [f"jsonb_build_array({a}, {b}, NULL, «doc»)"],
+            "jsonb_build_object": [f"jsonb_build_object('key', {a}, 7, {b})", f"jsonb_build_object({a}, {test})"],
             "nullif": [f"nullif({a}, {b})"],
             "concat_ws": [f"concat_ws({s}, {a}, NULL, {test})"],
         }

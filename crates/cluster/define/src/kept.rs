@@ -1,8 +1,7 @@
 //! Decides whether there is room to keep a view for a repeated aggregate, and compiles that view.
 
 use skewproof_control::{Command, ControlState, Keep, NewKept, ViewId, timing};
-use skewproof_query::{View, ViewOptions, contain};
-use skewproof_sql::Define;
+use skewproof_query::{View, ViewOptions};
 
 use crate::trial::try_view;
 
@@ -16,8 +15,9 @@ const QUARTERS_FOR_A_USER: usize = 3;
 const MEMORY_LIMIT_BYTES: u64 = 512 << 20;
 const MAX_QUERY_BYTES: usize = 4096;
 
-/// The command that makes a kept view for `request`, or puts off the end of one, if either is due.
-pub fn keeping(state: &ControlState, request: &Keep) -> Option<Command> {
+/// The command that keeps `view` for `request`, or puts off the end of the view that is kept for it,
+/// if either is due.
+pub fn keeping(state: &ControlState, request: &Keep, view: Option<View>) -> Option<Command> {
     if let Some(id) = state.find_kept(request.source, &request.query) {
         let unused_micros = state
             .clock_micros
@@ -32,9 +32,11 @@ pub fn keeping(state: &ControlState, request: &Keep) -> Option<Command> {
     {
         return None;
     }
-    let name = (state.catalog.last_id + 1, "kept#");
-    let view =
-        contain(|| (state.catalog).unlisted_view(name, &source.view, &request.query)).ok()?;
+    let view = std::sync::Arc::new(View {
+        id: state.catalog.last_id + 1,
+        name: "kept#".into(),
+        ..view?
+    });
     try_view(&view).ok()?;
     Some(Command::Keep(Box::new(NewKept {
         request: request.clone(),

@@ -16,6 +16,7 @@ const STEPS: &[fn(&mut Value) -> Result<()>] = &[
     forget_lost_workers,
     forget_failed_definitions,
     list_bases_as_runs,
+    forget_lowered_queries,
 ];
 
 /// A failed CREATE no longer keeps its name, and nobody waits for an answer across an upgrade.
@@ -35,6 +36,14 @@ fn list_bases_as_runs(state: &mut Value) -> Result<()> {
                 *base = Value::Array(vec![view.clone(), base.clone()]);
             }
         }
+    });
+    Ok(())
+}
+
+/// A view no longer keeps the SQL that its query was rewritten to.
+fn forget_lowered_queries(state: &mut Value) -> Result<()> {
+    crate::tree::visit(state, "**.lowered", &mut |lowered| {
+        crate::tree::take(lowered, "query");
     });
     Ok(())
 }

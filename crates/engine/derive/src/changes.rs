@@ -13,7 +13,7 @@ use crate::derivation::{Contribution, inputs_from};
 
 /// Some records of a derived stream, in only the columns that are read.
 pub struct Changes<'a> {
-    derivation: &'a Derivation,
+    pub(crate) derivation: &'a Derivation,
     /// One for each of the derivation's columns.
     columns: Vec<Vec<Value>>,
     weights: Vec<Weight>,

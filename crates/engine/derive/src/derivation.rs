@@ -18,7 +18,7 @@ use std::sync::Arc;
 use skewproof_aggregate::{Failure, Group, GroupRow, Partial, State};
 use skewproof_join::{Program, Weight};
 use skewproof_query::{
-    Aggregate, Argument, Expr, Function, Input, OnError, Row, Shape, SqlError, Value, View,
+    Aggregate, Argument, Expr, Input, OnError, Row, Shape, SqlError, Value, View,
 };
 
 /// One source as one dependent reads it, through any number of aliases.
@@ -32,6 +32,8 @@ pub struct Derivation {
     pub(crate) needed: Vec<bool>,
     /// Whether it matters how many combinations a group has, and not only that it has some.
     pub(crate) needs_count: bool,
+    /// How far a row of an ordered source sees before it, and after it.
+    pub(crate) reach: Option<[crate::reach::Reach; 2]>,
     is_cheap: bool,
 }
 
@@ -67,20 +69,24 @@ impl Derivation {
             }
         }
         let evaluated = source.outputs.iter().chain(&source.having);
-        let is_cheap = evaluated.clone().all(Expr::is_cheap)
+        let is_cheap = source.ordering.is_none()
+            && evaluated.clone().all(Expr::is_cheap)
             && inputs_from(&source, &dependent).all(|input| dependent.is_cheap_input(input));
         let used = BTreeSet::from_iter(evaluated.flat_map(Expr::columns));
         let needed =
             (0..source.aggregates.len()).map(|at| used.contains(&(source.group_keys + at)));
         let needed = Vec::from_iter(needed);
-        let counts_copies = |it: &Aggregate| {
-            it.argument == Argument::Star || matches!(it.function, Function::Percentile(_))
-        };
+        let counts_copies =
+            |it: &Aggregate| it.argument == Argument::Star || it.function.reads_values();
         let mut aggregates = source.aggregates.iter().zip(&needed);
         Self {
-            needs_count: matches!(source.shape, Shape::Bag | Shape::Ranked(_))
+            needs_count: matches!(source.shape, Shape::Bag | Shape::Ranked(_) | Shape::Ordered)
                 || aggregates.any(|(it, needed)| *needed && counts_copies(it)),
             needed,
+            reach: source
+                .ordering
+                .as_ref()
+                .map(|it| crate::reach::Reach::of(&it.window)),
             is_cheap,
             source,
             dependent,

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use skewproof_aggregate::{Group, Partial, RunningPartial, add_value, remove_value};
 use skewproof_hypercube::CellIndex;
-use skewproof_query::{Argument, Function, Value, View};
+use skewproof_query::{Argument, Value, View};
 
 use crate::protocol::part_bytes;
 
@@ -27,7 +27,9 @@ impl LargeGroup {
     pub fn new(view: &View) -> Self {
         let percentiles =
             (view.aggregates.iter()).filter_map(|it| match (&it.function, &it.argument) {
-                (Function::Percentile(_), Argument::Distinct(key)) => Some(key - view.group_keys),
+                (function, Argument::Distinct(key)) if function.reads_values() => {
+                    Some(key - view.group_keys)
+                }
                 _ => None,
             });
         Self {

@@ -30,8 +30,10 @@ mod changes;
 mod derivation;
 mod large_group;
 mod merger;
+mod ordered_group;
 mod page;
 mod protocol;
+mod reach;
 
 pub use changes::Changes;
 pub use derivation::Derivation;

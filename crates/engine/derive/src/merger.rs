@@ -11,6 +11,7 @@ use skewproof_query::{OnError, Shape, Value};
 
 use crate::derivation::Contribution;
 use crate::large_group::LargeGroup;
+use crate::ordered_group::OrderedGroup;
 use crate::protocol::part_bytes;
 use crate::{Changes, Derivation, Part};
 
@@ -34,6 +35,8 @@ struct Parts {
     list: Vec<Held>,
     /// If it is there, it has all the parts, and `list` has none.
     large: Option<Box<LargeGroup>>,
+    /// Likewise, in an ordered view.
+    ordered: Option<Box<OrderedGroup>>,
     is_changed: bool,
     /// About how much memory the group takes.
     bytes: usize,
@@ -79,7 +82,7 @@ impl Merger {
             return 1;
         }
         let bytes = part_bytes(&key, partial.as_ref());
-        let arguments = key.split_off(derivation.source.group_keys).into();
+        let arguments: Box<[Value]> = key.split_off(derivation.source.group_keys).into();
         let parts = self.groups.entry(key[..].into()).or_default();
         parts.bytes += bytes;
         self.bytes += bytes;
@@ -88,6 +91,13 @@ impl Merger {
             work += parts.work();
             let before = parts.finish(derivation, &key, self.on_error);
             self.changed.push((key.into(), before));
+        }
+        if let (Some(_), [row]) = (&derivation.reach, &*arguments) {
+            parts
+                .ordered
+                .get_or_insert_default()
+                .replace(cell, row.clone(), partial);
+            return work;
         }
         // Most groups have one part, and there may be millions of groups.
         if parts.list.is_empty() {
@@ -121,25 +131,18 @@ impl Merger {
         derivation: &'a Derivation,
         limit: usize,
     ) -> Option<Changes<'a>> {
-        let (mut changes, on_error) = (Changes::new(derivation), self.on_error);
-        let replace = |key: &[Value], parts: &Parts, before| {
-            changes.replace(before, parts.finish(derivation, key, on_error));
-        };
-        self.settle(limit, replace).then_some(changes)
+        let mut changes = Changes::new(derivation);
+        self.settle(limit, Some(&mut changes)).then_some(changes)
     }
 
     /// Like [`Self::take_changes`], but discards them. Returns whether there were any.
     pub fn skip_changes(&mut self, limit: usize) -> bool {
-        self.settle(limit, |_, _, _| {})
+        self.settle(limit, None)
     }
 
-    /// Completes changed groups until they have had `limit` parts, and shows each with what it
-    /// contributed before. A group of a ranking or a percentile can have thousands.
-    fn settle(
-        &mut self,
-        limit: usize,
-        mut show: impl FnMut(&[Value], &Parts, Contribution),
-    ) -> bool {
+    /// Completes changed groups until they have had `limit` parts, and gives `changes` their
+    /// differences. A group of a ranking or a percentile can have thousands.
+    fn settle(&mut self, limit: usize, mut changes: Option<&mut Changes>) -> bool {
         if self.changed.is_empty() {
             return false;
         }
@@ -152,10 +155,18 @@ impl Merger {
             };
             work += parts.work();
             self.bytes -= parts.bytes;
+            if let Some(ordered) = &mut parts.ordered {
+                ordered.settle(&key, self.on_error, changes.as_deref_mut());
+            }
             parts.settle(&key);
             self.bytes += parts.bytes;
-            show(&key, parts, before);
-            if parts.list.is_empty() && parts.large.is_none() {
+            if let Some(changes) = &mut changes {
+                changes.replace(
+                    before,
+                    parts.finish(changes.derivation, &key, self.on_error),
+                );
+            }
+            if parts.list.is_empty() && parts.large.is_none() && parts.ordered.is_none() {
                 self.groups.remove(&key);
             }
         }
@@ -169,12 +180,21 @@ impl Merger {
 impl Parts {
     /// How many parts or values it takes to finish the group.
     fn work(&self) -> usize {
-        (self.large.as_deref()).map_or(self.list.len(), LargeGroup::work)
+        let listed = self
+            .ordered
+            .as_deref()
+            .map_or(self.list.len(), OrderedGroup::work);
+        (self.large.as_deref()).map_or(listed, LargeGroup::work)
     }
 
     /// Keeps the last replacement of each part, and drops the parts that have gone.
     fn settle(&mut self, key: &[Value]) {
         self.is_changed = false;
+        self.ordered.take_if(|ordered| ordered.is_empty());
+        if let Some(ordered) = &self.ordered {
+            self.bytes = ordered.bytes() + part_bytes(key, None);
+            return;
+        }
         self.large.take_if(|large| large.is_empty());
         if let Some(large) = &mut self.large {
             large.settle();
@@ -197,6 +217,10 @@ impl Parts {
     }
 
     fn finish(&self, derivation: &Derivation, key: &[Value], on_error: OnError) -> Contribution {
+        // An ordered group gives its own changes.
+        if derivation.reach.is_some() {
+            return Contribution::default();
+        }
         if let Some(large) = &self.large {
             return derivation.finish(key, &large.merged, on_error);
         }

@@ -7,14 +7,22 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, BooleanArray, NullArray, RecordBatch, RecordBatchOptions};
-use arrow::compute::filter_record_batch;
+use arrow::array::{
+    ArrayRef, AsArray, BooleanArray, NullArray, RecordBatch, RecordBatchOptions, UInt32Array,
+};
+use arrow::compute::{filter_record_batch, take};
 use arrow::datatypes::{Field, Schema};
 use skewproof_aggregate::Failure;
-use skewproof_query::{Branch, Expr, Input, SqlError, Value};
+use skewproof_query::{Branch, Expr, Input, SqlError, Value, to_array};
 
 use crate::evaluation::{describe, least_errors};
 use crate::{Program, Weight};
+
+/// Unnesting ends a batch once it has this many records.
+const UNNESTED_RECORDS: usize = 512;
+
+/// The most bytes that unnesting copies for one record, and for all the others of its batch.
+const MAX_COPIED_BYTES: usize = 512 << 20;
 
 /// One branch as one alias reads it.
 #[derive(Clone)]
@@ -45,7 +53,10 @@ impl<'a> BranchReader<'a> {
     pub fn new(program: &Program, input: Input<'a>) -> Option<Self> {
         Some(Self {
             branch: input.branch?,
-            wanted: program.columns_read(input.alias).collect(),
+            wanted: program
+                .columns_read(input.alias)
+                .chain(input.branch?.unnested.iter().copied())
+                .collect(),
         })
     }
 
@@ -83,15 +94,28 @@ impl<'a> BranchReader<'a> {
             given = given.filter(passed.values.as_boolean());
         }
         let outputs = Vec::from_iter(self.outputs().map(|it| it.eval_batch(&given.records)));
-        let errors = least_errors(&outputs, |_| true);
-        for (record, error) in &errors {
-            fail(&given, *record, error);
-        }
         let rows = given.records.num_rows();
+        let mut errors = BTreeSet::new();
+        for (record, error) in least_errors(&outputs, |_| true) {
+            fail(&given, record, error);
+            errors.insert(record);
+        }
         let unread: ArrayRef = Arc::new(NullArray::new(rows));
         let mut arrays = vec![unread; self.branch.outputs.len()];
         for (&column, output) in self.wanted.iter().zip(&outputs) {
             arrays[column] = output.values.clone();
+        }
+        for record in (0..rows as u32).filter(|_| !self.branch.unnested.is_empty()) {
+            if self.is_too_large(&arrays, record as usize) && errors.insert(record) {
+                fail(
+                    &given,
+                    record,
+                    &SqlError::new(
+                        "54000",
+                        "unnesting a record with such long values is not supported",
+                    ),
+                );
+            }
         }
         if let Some((column, weights)) = self.branch.copies.zip(given.weights.as_mut()) {
             for (record, weight) in weights.iter_mut().enumerate() {
@@ -102,11 +126,83 @@ impl<'a> BranchReader<'a> {
             }
         }
         given.records = batch_of(arrays, rows);
-        if errors.is_empty() {
-            return given;
+        if !errors.is_empty() {
+            let is_good = (0..rows as u32).map(|record| !errors.contains(&record));
+            given = given.filter(&BooleanArray::from(Vec::from_iter(is_good)));
         }
-        let is_good = (0..rows as u32).map(|record| !errors.contains_key(&record));
-        given.filter(&BooleanArray::from(Vec::from_iter(is_good)))
+        given
+    }
+
+    /// [Converted](Self::convert) records, with each repeated for the items of its unnested arrays. They come
+    /// a few at a time, since a record can have a million.
+    pub fn unnested(&self, given: Weighted) -> impl Iterator<Item = Weighted> + use<'a> {
+        let (branch, mut given, mut next) = (self.branch, Some(given), 0);
+        std::iter::from_fn(move || {
+            if branch.unnested.is_empty() {
+                return given.take();
+            }
+            let Weighted { records, weights } =
+                given.as_ref().filter(|it| next < it.records.num_rows())?;
+            let (mut repeated, mut items) = (Vec::new(), vec![Vec::new(); branch.unnested.len()]);
+            while next < records.num_rows() && repeated.len() < UNNESTED_RECORDS {
+                for (items, &column) in items.iter_mut().zip(&branch.unnested) {
+                    if let Value::Array(more) = Value::from_array(records.column(column), next) {
+                        items.extend_from_slice(&more);
+                    }
+                }
+                repeated.resize(items.iter().map(Vec::len).max().unwrap_or(0), next as u32);
+                items
+                    .iter_mut()
+                    .for_each(|it| it.resize(repeated.len(), Value::Null));
+                next += 1;
+            }
+            skewproof_slice::spend(repeated.len());
+            let weights = weights
+                .as_ref()
+                .map(|all| repeated.iter().map(|&at| all[at as usize]).collect());
+            let repeated = UInt32Array::from(repeated);
+            let column = |(at, array): (usize, &ArrayRef)| match branch
+                .unnested
+                .iter()
+                .position(|it| *it == at)
+            {
+                Some(place) => to_array(branch.outputs[at].ty().element()?, &items[place]).ok(),
+                None => take(array, &repeated, None).ok(),
+            };
+            let arrays = records
+                .columns()
+                .iter()
+                .enumerate()
+                .map(column)
+                .collect::<Option<_>>();
+            let records = batch_of(
+                arrays.expect("a record that would repeat too many bytes has failed"),
+                repeated.len(),
+            );
+            Some(Weighted { records, weights })
+        })
+    }
+
+    /// Whether unnesting would copy more of a record's values than a batch can hold.
+    fn is_too_large(&self, arrays: &[ArrayRef], record: usize) -> bool {
+        let bytes =
+            |array: &ArrayRef| match (array.as_string_opt::<i32>(), array.as_binary_opt::<i32>()) {
+                (Some(texts), _) => texts.value_length(record) as usize,
+                (_, Some(values)) => values.value_length(record) as usize,
+                _ => 0,
+            };
+        let is_copied = |at: &&usize| !self.branch.unnested.contains(at);
+        let copied: usize = self
+            .wanted
+            .iter()
+            .filter(is_copied)
+            .map(|&at| bytes(&arrays[at]))
+            .sum();
+        // An item takes at least a byte.
+        (self.branch.unnested.iter()).any(|&at| {
+            copied > MAX_COPIED_BYTES / UNNESTED_RECORDS
+                || copied * bytes(&arrays[at]) > MAX_COPIED_BYTES
+        })
     }
 }
 

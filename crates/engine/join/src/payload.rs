@@ -154,7 +154,7 @@ impl PayloadLayout {
                     layout.latest += 1;
                 }
                 Function::Count => layout.counters.push(index),
-                Function::Percentile(_) => {}
+                Function::Percentile(_) | Function::OfValues(_) => {}
                 Function::Sum | Function::Avg => {
                     layout.counters.push(index);
                     layout.sums.push(index);

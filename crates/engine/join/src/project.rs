@@ -172,7 +172,11 @@ impl<'a> Projector<'a> {
     }
 
     /// The union's records, if `records` are a branch's.
-    fn convert(&mut self, records: &RecordBatch, weights: Option<&[Weight]>) -> Option<Weighted> {
+    fn convert(
+        &mut self,
+        records: &RecordBatch,
+        weights: Option<&[Weight]>,
+    ) -> Option<impl Iterator<Item = Weighted> + use<'a>> {
         let (branch, alias) = (self.branch.as_ref()?, self.batch.alias);
         let given = Weighted {
             records: records.clone(),
@@ -183,13 +187,18 @@ impl<'a> Projector<'a> {
         });
         let dropped = records.num_rows() - converted.records.num_rows();
         self.expected = self.expected.saturating_sub(dropped);
-        Some(converted)
+        Some(branch.unnested(converted))
     }
 
     /// Takes records, and gives `full` each batch that they complete.
-    pub fn push(&mut self, records: &RecordBatch, full: impl FnMut(Inputs)) {
-        let converted = self.convert(records, None);
-        let records = converted.as_ref().map_or(records, |it| &it.records);
+    pub fn push(&mut self, records: &RecordBatch, mut full: impl FnMut(Inputs)) {
+        match self.convert(records, None) {
+            Some(converted) => converted.for_each(|it| self.push_own(&it.records, &mut full)),
+            None => self.push_own(records, &mut full),
+        }
+    }
+
+    fn push_own(&mut self, records: &RecordBatch, full: impl FnMut(Inputs)) {
         let selected = self.select(records);
         self.take(selected.as_ref().unwrap_or(records), None, full);
     }
@@ -214,7 +223,7 @@ impl<'a> Projector<'a> {
         &mut self,
         records: &RecordBatch,
         weights: &[Weight],
-        full: impl FnMut(Inputs),
+        mut full: impl FnMut(Inputs),
     ) {
         assert!(
             self.batch.relation.layout.is_signed,
@@ -222,8 +231,10 @@ impl<'a> Projector<'a> {
         );
         assert_eq!(weights.len(), records.num_rows());
         match self.convert(records, Some(weights)) {
-            Some(converted) => self.take(&converted.records, converted.weights.as_deref(), full),
-            None => self.take(records, Some(weights), full),
+            Some(converted) => {
+                converted.for_each(|it| self.take(&it.records, it.weights.as_deref(), &mut full))
+            }
+            None => self.take(records, Some(weights), &mut full),
         }
     }
 

@@ -74,7 +74,7 @@ fn shared(sharing: &SharedBy) -> String {
     )
 }
 
-/// What an inner view is made of, in short. `skewproof.views` has its SQL.
+/// What an inner view is made of, in short.
 fn inner_view(view: &View) -> String {
     let columns = Vec::from_iter(view.columns.iter().map(|column| column.name.as_str()));
     let sources = Vec::from_iter(view.aliases.iter().map(|alias| alias.stream.name.as_str()));
@@ -82,6 +82,7 @@ fn inner_view(view: &View) -> String {
         Shape::Grouped if view.aggregates.is_empty() => "distinct rows",
         Shape::Grouped => "groups",
         Shape::Total => "totals",
+        Shape::Ordered => "ordered rows",
         _ => "rows",
     };
     let (name, columns, sources) = (&view.name, columns.join(", "), sources.join(", "));

@@ -229,6 +229,7 @@ impl TableRead {
         }
         Query {
             plan: Plan::Limit {
+                with_ties: false,
                 input: Box::new(plan),
                 limit: asked.limit,
                 offset: asked.offset,

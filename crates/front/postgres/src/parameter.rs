@@ -6,8 +6,8 @@
 use std::ops::ControlFlow;
 
 use skewproof_query::{Catalog, SqlError, Type};
-use skewproof_sql::ast::{self, DataType, ExactNumberInfo, Expr, TimezoneInfo, Visit, VisitMut};
-use skewproof_sql::walk;
+use skewproof_sql::ast::{self, Expr, Visit, VisitMut};
+use skewproof_sql::{cast, walk};
 
 use crate::names;
 use crate::string_parameters::{StringType, type_strings};
@@ -34,49 +34,6 @@ impl Parameter {
         let literal = Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
         let Some(ty) = self.ty else { return literal };
         cast(literal, ty)
-    }
-}
-
-pub(crate) fn cast(expr: Expr, ty: Type) -> Expr {
-    Expr::Cast {
-        kind: ast::CastKind::Cast,
-        expr: Box::new(expr),
-        data_type: data_type(ty),
-        array: false,
-        format: None,
-    }
-}
-
-fn data_type(ty: Type) -> DataType {
-    match ty {
-        Type::Boolean => DataType::Boolean,
-        Type::SmallInt => DataType::SmallInt(None),
-        Type::Int => DataType::Int(None),
-        Type::BigInt => DataType::BigInt(None),
-        Type::Double => DataType::DoublePrecision,
-        Type::Decimal { precision, scale } => DataType::Decimal(
-            ExactNumberInfo::PrecisionAndScale(precision.into(), scale.into()),
-        ),
-        Type::Text => DataType::Text,
-        Type::Char(length) => DataType::Char(Some(ast::CharacterLength::IntegerLength {
-            length: length.into(),
-            unit: None,
-        })),
-        Type::Real => DataType::Real,
-        Type::Uuid => DataType::Uuid,
-        Type::Jsonb => DataType::JSONB,
-        Type::Date => DataType::Date,
-        Type::Timestamp => DataType::Timestamp(Some(6), TimezoneInfo::None),
-        Type::TimestampTz => DataType::Timestamp(Some(6), TimezoneInfo::WithTimeZone),
-        Type::Numeric => DataType::Numeric(ExactNumberInfo::None),
-        Type::Interval => DataType::Interval {
-            fields: None,
-            precision: None,
-        },
-        Type::Array(element) => DataType::Array(ast::ArrayElemTypeDef::SquareBracket(
-            Box::new(data_type(element.ty())),
-            None,
-        )),
     }
 }
 

@@ -8,10 +8,10 @@ use std::ops::ControlFlow;
 
 use skewproof_query::Type;
 use skewproof_sql::ast::{self, Expr, SelectItem, SetExpr, VisitMut, VisitorMut};
-use skewproof_sql::walk;
+use skewproof_sql::{cast, walk};
 
 use crate::names;
-use crate::parameter::{Parameter, cast, position};
+use crate::parameter::{Parameter, position};
 
 /// The two differ only when they are compared with a CHAR, whose type a VARCHAR then takes.
 #[derive(Clone, Copy, Debug, PartialEq)]

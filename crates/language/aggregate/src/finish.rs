@@ -6,13 +6,16 @@
 use std::collections::BTreeMap;
 
 use skewproof_query::{
-    Aggregate, Argument, Arithmetic, Function, MAX_PRECISION, SqlError, Type, Value, View,
+    Aggregate, Argument, Arithmetic, Function, MAX_PRECISION, OfValues, SqlError, Type, Value, View,
 };
 
 use crate::{Count, ExactSum, Group, State};
 
 /// The SQLSTATE of a value that does not fit its type.
 pub(crate) const OUT_OF_RANGE: &str = "22003";
+
+/// The most that the packed rows of a `string_agg` or an `array_agg` may take.
+const MAX_LIST_BYTES: usize = 16 << 20;
 
 const TOO_LONG: &str = "numeric field overflow: a sum of more than 38 digits is not supported";
 
@@ -36,6 +39,7 @@ impl Group {
                         count_as(values.len() as Count + counted, aggregate.ty)
                     }
                     Function::Percentile(bits) => percentile(values, f64::from_bits(bits)),
+                    Function::OfValues(function) => of_values(function, values, aggregate.ty),
                     _ => Ok(values.keys().next().cloned().unwrap_or_default()),
                 }
             }
@@ -91,19 +95,92 @@ fn count_as(count: Count, ty: Type) -> Result<Value, SqlError> {
 
 /// As `percentile_disc` chooses it.
 fn percentile(values: &BTreeMap<Value, Count>, fraction: f64) -> Result<Value, SqlError> {
+    Ok(nth(values, (fraction * number_of(values)?).ceil()))
+}
+
+fn number_of(values: &BTreeMap<Value, Count>) -> Result<f64, SqlError> {
     let all = (values.values()).fold(0, |all: Count, count| all.saturating_add(*count));
-    if i64::try_from(all).is_err() {
-        return Err(out_of_range(
+    match i64::try_from(all) {
+        Ok(all) => Ok(all as f64),
+        Err(_) => Err(out_of_range(
             "bigint out of range: too many values for a percentile",
-        ));
+        )),
     }
-    let position = ((fraction * all as f64).ceil() as Count).min(all);
+}
+
+/// The value at this position from 1, or the last if there are too few.
+fn nth(values: &BTreeMap<Value, Count>, position: f64) -> Value {
     let mut passed = 0;
     let found = values.iter().find(|(_, count)| {
         passed += *count;
-        passed >= position
+        passed >= position as Count
     });
-    Ok(found.map_or(Value::Null, |(value, _)| value.clone()))
+    found
+        .or(values.last_key_value())
+        .map_or(Value::Null, |(value, _)| value.clone())
+}
+
+fn of_values(
+    function: OfValues,
+    values: &BTreeMap<Value, Count>,
+    ty: Type,
+) -> Result<Value, SqlError> {
+    let Some(first) = values.keys().next() else {
+        return Ok(Value::Null);
+    };
+    match function {
+        OfValues::Interpolated(bits) => {
+            let position = f64::from_bits(bits) * (number_of(values)? - 1.0);
+            Ok(
+                match [position.floor(), position.ceil()].map(|at| nth(values, at + 1.0)) {
+                    [Value::Double(low), Value::Double(high)] if position.fract() > 0.0 => {
+                        Value::Double(low + position.fract() * (high - low))
+                    }
+                    [low, _] => low,
+                },
+            )
+        }
+        OfValues::List | OfValues::DistinctList => {
+            let mut list = String::new();
+            for (value, count) in values {
+                let Value::Text(row) = value else { continue };
+                let copies = if function == OfValues::List {
+                    usize::try_from(*count).unwrap_or(usize::MAX)
+                } else {
+                    1
+                };
+                if row.len().saturating_mul(copies) > MAX_LIST_BYTES - list.len() {
+                    return Err(out_of_range(
+                        "a string_agg or array_agg of more than 16 MiB is not supported",
+                    ));
+                }
+                list.extend(std::iter::repeat_n(&**row, copies));
+            }
+            Ok(list.as_str().into())
+        }
+        OfValues::DistinctSum | OfValues::DistinctAvg => {
+            let scale = if let Value::Decimal { scale, .. } = first {
+                *scale
+            } else {
+                0
+            };
+            let aggregate = Aggregate {
+                function: if function == OfValues::DistinctSum {
+                    Function::Sum
+                } else {
+                    Function::Avg
+                },
+                argument: Argument::Across(skewproof_query::Expr::Column(
+                    0,
+                    Type::decimal(MAX_PRECISION, scale),
+                )),
+                ty,
+            };
+            let mut state = State::empty(&aggregate);
+            values.keys().for_each(|value| state.add(value, 1));
+            state.value(&aggregate)
+        }
+    }
 }
 
 /// The scale of the values that are summed.

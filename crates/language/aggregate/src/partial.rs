@@ -62,9 +62,8 @@ impl State {
     /// The state of no values.
     pub fn empty(aggregate: &Aggregate) -> Self {
         match (&aggregate.argument, &aggregate.function) {
-            (Argument::Star | Argument::Distinct(_), _) | (_, Function::Percentile(_)) => {
-                Self::Implied
-            }
+            (Argument::Star | Argument::Distinct(_), _)
+            | (_, Function::Percentile(_) | Function::OfValues(_)) => Self::Implied,
             (_, Function::Count) => Self::Count(0),
             (_, Function::Sum | Function::Avg) => Self::Sum {
                 total: ExactSum::default(),

@@ -9,7 +9,7 @@ use skewproof_query::{Arithmetic, Expr, Row, SqlError, Type, Value};
 
 use crate::memory::{Reservation, value_bytes};
 use crate::sort::compare;
-use crate::variance::variance;
+use crate::variance::{regression, variance};
 use crate::{Consumer, Executor, Flow};
 
 /// What an accumulator takes when it is new, with room for the digits of an exact sum.
@@ -88,6 +88,7 @@ impl Accumulator {
                     part => low + part * (high - low),
                 })
             }
+            Reducer::Regression(kind) => regression(kind, rows, first)?,
             Reducer::Variance(kind) => variance(kind, values, measure.ty)?,
             Reducer::Total { .. }
             | Reducer::PercentileDisc(None)

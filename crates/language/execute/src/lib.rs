@@ -35,6 +35,7 @@ use join::HashTable;
 use memory::Reservation;
 pub use memory::{Budget, Held, MemoryPool, rows_bytes};
 pub use sort::order_inputs;
+pub use window::window_rows;
 
 /// How many rows or expressions are handled between calls of `pause`.
 const STEPS_PER_PAUSE: u32 = 32;
@@ -49,17 +50,8 @@ pub fn run(
     budget: &Budget,
     pause: &dyn Fn() -> Result<(), SqlError>,
 ) -> Result<Vec<Row>, SqlError> {
-    let executor = Executor {
-        inputs,
-        budget,
-        pause,
-        steps: Cell::new(0),
-        spent: Cell::new(0),
-        registers: RefCell::new(vec![Value::Null; query.width]),
-        computed: (0..query.width).map(|id| query.computed.get(&id)).collect(),
-        hash_tables: RefCell::default(),
-        memos: RefCell::default(),
-    };
+    let computed = (0..query.width).map(|id| query.computed.get(&id));
+    let executor = Executor::new(inputs, budget, pause, computed.collect());
     let (mut rows, mut memory) = (Vec::new(), budget.reserve());
     executor.run_whole(&query.plan, &mut || {
         rows.push(executor.eval_row(&query.outputs, &mut memory)?);
@@ -119,7 +111,26 @@ impl Columns for Executor<'_> {
     }
 }
 
-impl Executor<'_> {
+impl<'a> Executor<'a> {
+    fn new(
+        inputs: &'a [(Source, Vec<Row>)],
+        budget: &'a Budget,
+        pause: &'a dyn Fn() -> Result<(), SqlError>,
+        computed: Vec<Option<&'a Computed>>,
+    ) -> Self {
+        Self {
+            inputs,
+            budget,
+            pause,
+            steps: Cell::new(0),
+            spent: Cell::new(0),
+            registers: RefCell::new(vec![Value::Null; computed.len()]),
+            computed,
+            hash_tables: RefCell::default(),
+            memos: RefCell::default(),
+        }
+    }
+
     fn step(&self) -> Result<(), SqlError> {
         self.steps.set((self.steps.get() + 1) % STEPS_PER_PAUSE);
         if self.steps.get() == 0 {

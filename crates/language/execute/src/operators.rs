@@ -71,6 +71,7 @@ impl Executor<'_> {
                 input,
                 limit,
                 offset,
+                ..
             } => self.limit(input, *limit, *offset, consume),
             Plan::Set {
                 operator,

@@ -1,7 +1,7 @@
-//! Variances and standard deviations, by the same exact sums and the same formula as in a view.
+//! Variances and regressions, by the same exact sums and the same formula as in a view.
 
 use skewproof_aggregate::ExactSum;
-use skewproof_query::{Arithmetic, SqlError, Statistic, Type, Value, Variance};
+use skewproof_query::{Arithmetic, Regression, Row, SqlError, Statistic, Type, Value, Variance};
 
 /// Of values of type `ty`, which is DOUBLE PRECISION or NUMERIC.
 pub(crate) fn variance<'v>(
@@ -33,6 +33,27 @@ fn of_doubles<'v>(
     }
     args.extend(sums.iter().map(ExactSum::to_text));
     Statistic::Variance(kind).apply(&args, Type::Double)
+}
+
+/// Of the pairs that start at the place `first` of each row.
+pub(crate) fn regression(kind: Regression, rows: &[Row], first: usize) -> Result<Value, SqlError> {
+    let mut sums = <[ExactSum; 8]>::default();
+    for pair in rows.iter().map(|row| &row[first..]) {
+        let mut terms = pair.to_vec();
+        for factors in Regression::PRODUCTS.map(|places| places.map(|at| pair[at].clone())) {
+            for part in 0..2 {
+                terms.push(Statistic::ProductPart(part).apply(&factors, Type::Double)?);
+            }
+        }
+        for (sum, term) in sums.iter_mut().zip(terms) {
+            if let Value::Double(term) = term {
+                sum.add_double(term);
+            }
+        }
+    }
+    let mut args = vec![Value::Int(rows.len() as i64)];
+    args.extend(sums.iter().map(ExactSum::to_text));
+    Statistic::Regression(kind).apply(&args, Type::Double)
 }
 
 fn of_decimals<'v>(

@@ -8,12 +8,12 @@ use std::ops::Range;
 use skewproof_query::plan::{
     ColumnId, Frame, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
 };
-use skewproof_query::{Expr, SortKey, SqlError, Value};
+use skewproof_query::{Expr, Row, SortKey, SqlError, Value};
 
 use crate::accumulator::Accumulator;
-use crate::memory::Reservation;
+
 use crate::sort::Sorted;
-use crate::{Consumer, Executor, Flow};
+use crate::{Budget, Consumer, Executor, Flow, MemoryPool};
 
 /// The rows of one partition, in order.
 struct Partition<'p, 'a> {
@@ -25,6 +25,59 @@ struct Partition<'p, 'a> {
     group_of: Vec<usize>,
     /// The first row of each group of peers, and then the number of rows.
     group_starts: Vec<usize>,
+}
+
+/// Takes the result of a call for a row. It may pass an error on, and so end the call.
+type Results<'r> = &'r mut dyn FnMut(usize, Result<Value, SqlError>) -> Result<(), SqlError>;
+
+/// Each of the `wanted` rows, followed by the results of the window's calls. `rows` are consecutive rows
+/// of one partition, in order. An error spoils only the row whose result it is.
+pub fn window_rows(
+    window: &Window,
+    rows: Vec<Row>,
+    wanted: Range<usize>,
+) -> Vec<Result<Row, SqlError>> {
+    let mut results = Vec::from_iter(rows[wanted.clone()].iter().cloned().map(Ok));
+    if results.is_empty() {
+        return results;
+    }
+    let carried = Vec::from_iter(0..rows[0].len());
+    let sorted = |carried: Row| Sorted {
+        keys: window
+            .order
+            .iter()
+            .map(|key| key.expr.eval(&carried).unwrap_or_default())
+            .collect(),
+        carried,
+    };
+    let (rows, budget) = (
+        Vec::from_iter(rows.into_iter().map(sorted)),
+        Budget::new(MemoryPool::new(usize::MAX / 2)),
+    );
+    let executor = Executor::new(
+        &[],
+        &budget,
+        &|| {
+            skewproof_slice::spend(crate::STEPS_PER_PAUSE as usize);
+            Ok(())
+        },
+        vec![None; carried.len()],
+    );
+    let partition = Partition::new(&executor, &window.order, &carried, &rows);
+    for (_, call) in &window.calls {
+        let ended = partition.call(call, wanted.clone(), &mut |row, value| {
+            match (&mut results[row - wanted.start], value) {
+                (Ok(row), Ok(value)) => row.push(value),
+                (result @ Ok(_), Err(error)) => *result = Err(error),
+                (Err(_), _) => {}
+            }
+            Ok(())
+        });
+        if let Err(error) = ended {
+            results.fill(Err(error));
+        }
+    }
+    results
 }
 
 impl Executor<'_> {
@@ -42,21 +95,16 @@ impl Executor<'_> {
         let width = window.partition.len();
         for rows in rows.chunk_by(|a, b| a.keys[..width] == b.keys[..width]) {
             let mut memory = self.budget.reserve();
-            let (mut group_of, mut group_starts) = (Vec::new(), vec![0]);
-            for (number, peers) in rows.chunk_by(|a, b| a.keys == b.keys).enumerate() {
-                group_of.extend(std::iter::repeat_n(number, peers.len()));
-                group_starts.push(group_of.len());
+            let partition = Partition::new(self, &window.order, carried, rows);
+            let mut results = Vec::new();
+            for (_, call) in &window.calls {
+                let mut values = vec![Value::Null; rows.len()];
+                partition.call(call, 0..rows.len(), &mut |row, value| {
+                    values[row] = value?;
+                    memory.add_value(&values[row])
+                })?;
+                results.push(values);
             }
-            let partition = Partition {
-                executor: self,
-                order: &window.order,
-                carried,
-                rows,
-                group_of,
-                group_starts,
-            };
-            let results = (window.calls.iter()).map(|(_, call)| partition.call(call, &mut memory));
-            let mut results: Vec<_> = results.collect::<Result<_, _>>()?;
             for (position, row) in rows.iter().enumerate() {
                 self.load(carried, &row.carried)?;
                 for ((id, _), values) in window.calls.iter().zip(&mut results) {
@@ -69,19 +117,56 @@ impl Executor<'_> {
     }
 }
 
-impl Partition<'_, '_> {
-    /// The call's result for each row.
-    fn call(&self, call: &WindowCall, memory: &mut Reservation) -> Result<Vec<Value>, SqlError> {
-        if let WindowFunction::Aggregate(measure) = &call.function {
-            return self.aggregate(measure, &call.frame, memory);
+impl<'p, 'a> Partition<'p, 'a> {
+    fn new(
+        executor: &'p Executor<'a>,
+        order: &'p [SortKey],
+        carried: &'p [ColumnId],
+        rows: &'p [Sorted],
+    ) -> Self {
+        let (mut group_of, mut group_starts) = (Vec::new(), vec![0]);
+        for (number, peers) in rows.chunk_by(|a, b| a.keys == b.keys).enumerate() {
+            group_of.extend(std::iter::repeat_n(number, peers.len()));
+            group_starts.push(group_of.len());
         }
-        let values = (0..self.rows.len()).map(|row| {
-            self.executor.step()?;
-            let value = self.value(call, row)?;
-            memory.add_value(&value)?;
-            Ok(value)
-        });
-        values.collect()
+        Self {
+            executor,
+            order,
+            carried,
+            rows,
+            group_of,
+            group_starts,
+        }
+    }
+
+    /// Computes the call for each of the `wanted` rows.
+    fn call(
+        &self,
+        call: &WindowCall,
+        mut wanted: Range<usize>,
+        results: Results,
+    ) -> Result<(), SqlError> {
+        match &call.function {
+            WindowFunction::Aggregate(measure) => {
+                self.aggregate(measure, &call.frame, wanted, results)
+            }
+            WindowFunction::LastMarked { value, marker } => {
+                let mut last = Value::Null;
+                for row in 0..wanted.end {
+                    if self.eval(marker, row)?.is_true() {
+                        last = self.eval(value, row)?;
+                    }
+                    if wanted.contains(&row) {
+                        results(row, Ok(last.clone()))?;
+                    }
+                }
+                Ok(())
+            }
+            _ => wanted.try_for_each(|row| {
+                self.executor.step()?;
+                results(row, self.value(call, row))
+            }),
+        }
     }
 
     fn value(&self, call: &WindowCall, row: usize) -> Result<Value, SqlError> {
@@ -129,7 +214,7 @@ impl Partition<'_, '_> {
             WindowFunction::LastValue(value) => {
                 at(value, self.frame(&call.frame, row)?.next_back())?
             }
-            WindowFunction::Aggregate(_) => Value::Null,
+            WindowFunction::Aggregate(_) | WindowFunction::LastMarked { .. } => Value::Null,
         })
     }
 
@@ -137,48 +222,46 @@ impl Partition<'_, '_> {
         &self,
         measure: &Measure,
         frame: &Frame,
-        memory: &mut Reservation,
-    ) -> Result<Vec<Value>, SqlError> {
+        wanted: Range<usize>,
+        results: Results,
+    ) -> Result<(), SqlError> {
         // Frames that end with the partition grow when they are visited from its last row.
         let is_backwards =
             frame.end == FrameBound::Unbounded && matches!(measure.reducer, Reducer::Exact(_));
-        let (count, mut values) = (self.rows.len(), Vec::<Value>::new());
         let (mut accumulator, mut covered) = (Accumulator::new(measure), 0..0);
-        let mut held = self.executor.budget.reserve();
-        for visited in 0..count {
+        let (mut held, mut previous) = (self.executor.budget.reserve(), None);
+        // The accumulator lacks some of the rows that it covers if this is an error.
+        let mut added = Ok(());
+        for visited in 0..wanted.len() {
             self.executor.step()?;
-            let frame = self.frame(
-                frame,
-                if is_backwards {
-                    count - 1 - visited
-                } else {
-                    visited
-                },
-            )?;
-            let value = match values.last() {
-                Some(previous) if frame == covered => previous.clone(),
+            let row = if is_backwards {
+                wanted.end - 1 - visited
+            } else {
+                wanted.start + visited
+            };
+            let frame = self.frame(frame, row)?;
+            let value = match previous.take() {
+                Some(previous) if frame == covered => previous,
                 _ => {
-                    if frame.start > covered.start || frame.end < covered.end {
-                        accumulator = Accumulator::new(measure);
+                    if visited == 0 || frame.start > covered.start || frame.end < covered.end {
+                        (accumulator, added) = (Accumulator::new(measure), Ok(()));
                         covered = frame.start..frame.start;
                         held.shrink_to(0);
                     }
-                    for added in (frame.start..covered.start).chain(covered.end..frame.end) {
-                        self.executor
-                            .load(self.carried, &self.rows[added].carried)?;
-                        (self.executor).accumulate(&mut accumulator, measure, &mut held)?;
-                    }
+                    let mut more = (frame.start..covered.start).chain(covered.end..frame.end);
+                    added = added.and_then(|()| {
+                        more.try_for_each(|row| {
+                            self.executor.load(self.carried, &self.rows[row].carried)?;
+                            (self.executor).accumulate(&mut accumulator, measure, &mut held)
+                        })
+                    });
                     covered = frame;
-                    accumulator.value(measure)?
+                    added.clone().and_then(|()| accumulator.value(measure))
                 }
             };
-            memory.add_value(&value)?;
-            values.push(value);
+            results(row, previous.insert(value).clone())?;
         }
-        if is_backwards {
-            values.reverse();
-        }
-        Ok(values)
+        Ok(())
     }
 
     fn frame(&self, frame: &Frame, row: usize) -> Result<Range<usize>, SqlError> {

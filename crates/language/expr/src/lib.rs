@@ -21,9 +21,9 @@ pub use contain::{abandon, contain, is_contained};
 pub use error::SqlError;
 pub use exact_row::ExactRow;
 pub use expr::{
-    Arithmetic, ArrayFunction, Columns, Comparison, Evaluated, Expr, MathFunction, Metered,
-    Operator, SessionZone, Statistic, TextFunction, TimeFunction, TimeUnit, Variance,
-    contain_definition, quote_identifier, spend,
+    Arithmetic, ArrayFunction, Columns, Comparison, Evaluated, Expr, JsonFunction, MathFunction,
+    Metered, Operator, Regression, SessionZone, Statistic, TextFunction, TimeFunction, TimeUnit,
+    Variance, contain_definition, quote_identifier, spend,
 };
 pub use interval::Interval;
 pub use numeric::{MAX_PRECISION, Numeric};

@@ -47,8 +47,8 @@ fn by_slot(expr: &Expr, stream: &Stream) -> Expr {
 /// What an alias keeps, in a form that can be compared.
 struct Kept<'a> {
     stream: &'a Stream,
-    /// Each logged stream's id, and the expressions of its branch.
-    inputs: Vec<(u64, Vec<Expr>)>,
+    /// Each logged stream's id, and the expressions of its branch with those that are unnested.
+    inputs: Vec<(u64, Vec<Expr>, &'a [usize])>,
     conditions: Vec<Expr>,
     bindings: Vec<(Variable, Expr)>,
     aggregates: Vec<(usize, Function, Expr)>,
@@ -63,6 +63,7 @@ impl<'a> Kept<'a> {
             (
                 input.stream.id,
                 branch.map(|it| by_slot(it, input.stream)).collect(),
+                input.branch.map_or(&[][..], |it| &it.unnested),
             )
         });
         let aggregates = view.aggregates.iter().enumerate();
@@ -165,6 +166,14 @@ impl View {
         let (new, old) = (Kept::of(self, own), Kept::of(donor, alias));
         if new.inputs != old.inputs || old.conditions.iter().any(|it| !new.conditions.contains(it))
         {
+            return None;
+        }
+        // A ranked view whose rows never leave has dropped all but its leaders.
+        let has_only_leaders = donor.ranking().is_some() && !donor.can_lose_rows(alias);
+        let ranks_alike = (self.shape, self.aliases.len()) == (donor.shape, donor.aliases.len())
+            && (&self.keys, &self.conditions) == (&donor.keys, &donor.conditions)
+            && (&new.bindings, &new.conditions) == (&old.bindings, &old.conditions);
+        if has_only_leaders && !ranks_alike {
             return None;
         }
         let variables = (new.bindings.iter()).map(|(own, it)| Some((*own, old.variable_for(it)?)));

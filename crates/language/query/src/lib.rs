@@ -15,6 +15,7 @@ mod lookup;
 mod mapping;
 mod options;
 mod ordered_text;
+mod ordering;
 pub mod plan;
 mod range;
 mod ranking;
@@ -41,6 +42,7 @@ pub use inherit::{Bequest, Inherited};
 pub use mapping::{Epoch, EpochUnit, Mapping};
 pub use options::{History, OnError, Priority, Replicas, ViewOptions};
 pub use ordered_text::{from_ordered_text, ordered_text, sort_key};
+pub use ordering::Ordering;
 pub use range::RecentRange;
 pub use ranking::{RankFunction, Ranker, Ranking};
 pub use selection::Selection;
@@ -53,5 +55,6 @@ pub use template::is_liftable;
 pub use topic::{ChangeFormat, Topic, TopicEncoding, TopicStart};
 pub use union::{Branch, Input};
 pub use view::{
-    Aggregate, Alias, Argument, Function, Lowered, Semantics, Shape, Variable, VariableInfo, View,
+    Aggregate, Alias, Argument, Function, Lowered, OfValues, Semantics, Shape, Variable,
+    VariableInfo, View,
 };

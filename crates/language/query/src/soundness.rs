@@ -37,6 +37,7 @@ impl Stream {
                 && branch.stream.is_sound()
                 && branch.outputs.len() == width
                 && are_within(branch.expressions(), branch.stream.columns.len())
+                && branch.unnested.iter().all(|at| *at < width)
                 && (branch.copies).is_none_or(|at| at < branch.stream.columns.len())
         };
         [0, width].contains(&self.past.slots.len())
@@ -48,6 +49,14 @@ impl Stream {
     /// The columns of a record as a view sees it, after [`Table::stamp`].
     fn width(&self) -> usize {
         self.columns.len() + self.table.as_ref().map_or(0, |_| 2)
+    }
+}
+
+impl crate::Ordering {
+    fn is_sound(&self, view: &View) -> bool {
+        view.keys.len() == view.group_keys + 1
+            && self.outputs.len() == view.columns.len()
+            && are_within(self.window.expressions(), self.fields.len())
     }
 }
 
@@ -84,6 +93,8 @@ impl View {
                 self.group_keys + self.aggregates.len(),
             )
             && self.outputs.len() == self.columns.len()
+            && (self.shape == crate::Shape::Ordered) == self.ordering.is_some()
+            && self.ordering.iter().all(|it| it.is_sound(self))
             && self.lifted.len() <= self.columns.len()
             && are_within(&self.outputs[self.lifted_columns()], self.keys.len())
     }

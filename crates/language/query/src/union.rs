@@ -25,6 +25,10 @@ pub struct Branch {
     /// The BIGINT column that says how many copies of a record enter, if not always one. Only a
     /// derived stream has one, and its values are positive.
     pub copies: Option<usize>,
+    /// The outputs that are arrays of their columns' types. A record enters once for each item of the
+    /// longest, and the shorter ones give NULL.
+    #[serde(default)]
+    pub unnested: Vec<usize>,
 }
 
 /// One way in which the records of a real stream reach an alias.

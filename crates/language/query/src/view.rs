@@ -8,7 +8,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-use crate::{Column, Expr, MAX_PRECISION, Ranking, RecentRange, Stream, Type};
+use crate::{Column, Expr, MAX_PRECISION, Ordering, Ranking, RecentRange, Stream, Type};
 
 /// An index into [`View::variables`].
 pub type Variable = usize;
@@ -20,9 +20,9 @@ pub struct View {
     pub id: u64,
     /// Lower case, unless it was quoted.
     pub name: String,
-    /// The statement that created it.
+    /// The statement that created it. An inner view has none.
     pub sql: String,
-    /// What was compiled in place of that statement's query, if it had to be rewritten.
+    /// What else that statement made or used, if anything.
     pub lowered: Option<Lowered>,
     /// Its catalog's secret, which keys the [fingerprints](crate::Value::fingerprint) of its values.
     pub seed: Seed,
@@ -54,6 +54,9 @@ pub struct View {
     /// The numbers of the parameters of `sql` that it groups by instead of testing. Only a
     /// [shared](Self::shared) view has any.
     pub lifted: Vec<usize>,
+    /// Present if it is [ordered](Shape::Ordered). Its `outputs` are then only NULLs of the right types.
+    #[serde(default)]
+    pub ordering: Option<Arc<Ordering>>,
     /// The rules by which it is run.
     #[serde(default)]
     pub semantics: Semantics,
@@ -82,6 +85,27 @@ impl View {
         self.lowered.as_ref().map_or(&[], |it| &it.plain_views)
     }
 
+    /// Whether it computes its rows just as `other` does, whatever their names.
+    pub fn has_plan_of(&self, other: &Self) -> bool {
+        self.outputs == other.outputs
+            && self.aggregates == other.aggregates
+            && self.unnamed() == other.unnamed()
+    }
+
+    fn unnamed(&self) -> Self {
+        let mut view = self.clone();
+        (view.id, view.name, view.sql, view.lowered) = Default::default();
+        view.columns.clear();
+        view.variables.iter_mut().for_each(|it| it.name.clear());
+        for alias in &mut view.aliases {
+            alias.name.clear();
+            if alias.stream.is_union() {
+                Arc::make_mut(&mut alias.stream).columns.clear();
+            }
+        }
+        view
+    }
+
     /// Whether records that an alias has been given can later leave it.
     pub fn can_lose_rows(&self, alias: usize) -> bool {
         let stream = &self.aliases[alias].stream;
@@ -90,7 +114,12 @@ impl View {
 
     /// Whether any of its aggregates can move either way, and a group can vanish.
     pub fn rows_can_leave(&self) -> bool {
-        self.ranking().is_some() || (0..self.aliases.len()).any(|alias| self.can_lose_rows(alias))
+        self.is_only_for_views() || (0..self.aliases.len()).any(|alias| self.can_lose_rows(alias))
+    }
+
+    /// Whether its rows are known only to the views that read it.
+    pub fn is_only_for_views(&self) -> bool {
+        matches!(self.shape, Shape::Ranked(_) | Shape::Ordered)
     }
 
     /// Whether a BIGINT is certain to count its combinations.
@@ -101,7 +130,7 @@ impl View {
     /// Whether one of its aggregates can outgrow its type.
     pub fn can_overflow(&self, aggregate: &Aggregate) -> bool {
         match (aggregate.function, &aggregate.argument) {
-            (Function::Sum | Function::Avg, _) => true,
+            (Function::Sum | Function::Avg | Function::OfValues(_), _) => true,
             (Function::Count, Argument::Distinct(_)) => false,
             (Function::Count | Function::Percentile(_), _) => !self.has_few_combinations(),
             (Function::Min | Function::Max | Function::Latest, _) => false,
@@ -176,12 +205,35 @@ pub enum Function {
     /// The first value at or beyond a fraction of the way through them. These are the bits of that
     /// fraction as a double. Its argument is [`Argument::Distinct`].
     Percentile(u64),
+    /// Another function whose argument is [`Argument::Distinct`].
+    OfValues(OfValues),
+}
+
+/// An aggregate that is computed from a group's different values, each with its number of copies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OfValues {
+    /// As [`Function::Percentile`], but interpolated between the two nearest doubles.
+    Interpolated(u64),
+    /// The texts end to end, in order.
+    List,
+    /// The same, with each text once.
+    DistinctList,
+    /// The sum, with each value once.
+    DistinctSum,
+    /// The mean, with each value once.
+    DistinctAvg,
 }
 
 impl Function {
+    /// Whether it goes through all of a group's different values, and may need their numbers of copies.
+    pub fn reads_values(self) -> bool {
+        matches!(self, Self::Percentile(_) | Self::OfValues(_))
+    }
+
     /// The type of the result, if the function takes values of type `input`.
     pub fn result_type(self, input: Type) -> Option<Type> {
         match (self, input) {
+            (Self::OfValues(_), _) => None,
             (Self::Count, _) | (Self::Sum, Type::SmallInt | Type::Int) => Some(Type::BigInt),
             (Self::Min | Self::Max | Self::Latest | Self::Percentile(_), _)
             | (_, Type::Double | Type::Real | Type::Numeric | Type::Interval) => Some(input),
@@ -222,13 +274,13 @@ pub enum Shape {
     Bag,
     /// A row for each of a group's first combinations. Only other views can read such a view.
     Ranked(Ranking),
+    /// A row for each combination, with what a window sees from it. Only other views can read such a view.
+    Ordered,
 }
 
-/// What a view's query was rewritten to.
+/// What a view's statement made or used besides the view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Lowered {
-    /// The query that was compiled.
-    pub query: String,
     /// The names of the inner views, each after those that it reads.
     pub inner_views: Vec<String>,
     /// The ids of the plain views that were written out in it.

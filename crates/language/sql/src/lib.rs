@@ -9,8 +9,7 @@ mod compile;
 mod declarations;
 mod definition;
 mod dialect;
-mod effort;
-mod grouping;
+
 mod kept;
 mod limits;
 mod lower;
@@ -36,7 +35,7 @@ pub use kept::{KeptAggregate, KeptSelection, LeadingRows};
 pub use read::{parameter_types, plan_read, plan_selection};
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
-pub use syntax::{name as folded_name, parameter_position, relation_name};
+pub use syntax::{cast, name as folded_name, parameter_position, relation_name};
 pub use write::{
     Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
 };

@@ -58,6 +58,17 @@ impl Packing {
         Expr::Call(Operator::Pack, args, Type::Text)
     }
 
+    /// The array of a text field, from packed `rows` that are end to end.
+    pub fn unpack_each(&self, rows: Expr, text: &Expr) -> Expr {
+        let [index, width] = [self.position(text).unwrap_or(0), self.len()]
+            .map(|it| Expr::Literal(Value::Int(it as i64), Type::Int));
+        Expr::Call(
+            Operator::UnpackEach,
+            vec![rows, index, width],
+            Type::Array(crate::Element::Text),
+        )
+    }
+
     /// Reads from `packed` a value that has been [carried](Self::carry).
     pub fn unpack(&self, packed: &Expr, value: &Expr) -> Expr {
         let stored = as_stored(value);

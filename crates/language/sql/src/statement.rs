@@ -8,7 +8,7 @@ use sqlparser::tokenizer::Token;
 use crate::definition::Definition;
 use crate::tokens::Unparsed;
 use crate::tokens::{self, Source, is_word, parse_word};
-use crate::{SqlError, lower, syntax, unsupported};
+use crate::{SqlError, syntax, unsupported};
 
 /// One statement of a client's text.
 #[derive(Clone, Debug, PartialEq)]
@@ -102,8 +102,8 @@ fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, Unparsed> {
     } else if starts_query(parser) {
         Ok(parser.parse_query()?)
     } else {
-        let everything = format!("SELECT * FROM {}", parser.parse_object_name(false)?);
-        Ok(Box::new(lower::parse(&everything)?))
+        let everything = syntax::select_from(parser.parse_object_name(false)?)?;
+        Ok(Box::new(syntax::query_of(ast::SetExpr::Select(everything))))
     }
 }
 

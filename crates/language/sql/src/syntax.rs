@@ -1,15 +1,13 @@
 //! Reads names, types and clauses out of the parser's tree, which covers many dialects.
 
-mod sets;
+mod trees;
 
 use sqlparser::ast::{
     self, ArrayElemTypeDef, DataType, ExactNumberInfo, ObjectNamePart, TimezoneInfo,
 };
 
-pub(crate) use self::sets::{
-    COPIES, copies, is_bare, is_set_operation, query_of, select_all, union_all, union_operands,
-    untyped_outputs,
-};
+pub use self::trees::cast;
+pub(crate) use self::trees::{call, query_of, quoted, select_all, select_from, union_all};
 use crate::MAX_PRECISION;
 use crate::plan::DATABASE;
 use crate::{Declared, Element, Expr, SortKey, SqlError, Type, Value};

@@ -7,7 +7,7 @@
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use crate::bind::Binder;
-use crate::lower::parse;
+
 use crate::{SqlError, Type, Value, syntax};
 
 /// Every record is handled once for each window that it is in.
@@ -51,12 +51,16 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
         ("hop", &[slide, size, offset]) => (slide, size, offset),
         _ => return Err(misused()),
     };
-    let own_name = match table {
-        ast::Expr::Identifier(name) => Some(name),
-        ast::Expr::CompoundIdentifier(parts) => parts.last(),
-        _ => None,
+    let relation = match table {
+        ast::Expr::Identifier(name) => std::slice::from_ref(name),
+        ast::Expr::CompoundIdentifier(parts) => parts,
+        _ => &[],
     };
-    let (own_name, time) = own_name.zip(column(time)).ok_or_else(misused)?;
+    let (own_name, time) = relation.last().zip(column(time)).ok_or_else(misused)?;
+    let (rows, time) = (
+        syntax::select_from(relation.to_vec().into())?,
+        ast::Expr::Identifier(time.clone()),
+    );
     let alias = alias.clone().unwrap_or_else(|| TableAlias {
         explicit: true,
         name: own_name.clone(),
@@ -65,7 +69,7 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
     });
     Ok(Some(TableFactor::Derived {
         lateral: false,
-        subquery: Box::new(parse(&windows(table, time, slide, size, offset)?)?),
+        subquery: Box::new(windows(&rows, &time, slide, size, offset)?),
         alias: Some(alias),
         sample: None,
     }))
@@ -73,12 +77,12 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
 
 /// The query for windows of these lengths, in microseconds.
 fn windows(
-    table: &ast::Expr,
-    time: &ast::Ident,
+    rows: &ast::Select,
+    time: &ast::Expr,
     slide: i128,
     size: i128,
     offset: i128,
-) -> Result<String, SqlError> {
+) -> Result<ast::Query, SqlError> {
     if slide <= 0 || size <= 0 {
         return Err(SqlError::new(
             "22023",
@@ -87,29 +91,47 @@ fn windows(
     }
     let too_many = format!("a window that is more than {MAX_WINDOWS_OF_A_ROW} slides long");
     syntax::refuse([(size > slide * MAX_WINDOWS_OF_A_ROW, too_many.as_str())])?;
-    let origin = Value::Timestamp((offset % slide) as i64);
-    let interval = |micros: i128| {
-        let (sign, length) = (if micros < 0 { '-' } else { '+' }, micros.abs());
-        let (seconds, fraction) = (length / 1_000_000, length % 1_000_000);
-        format!("{sign} INTERVAL '{seconds}.{fraction:06} seconds'")
+    let text = |text: String| ast::Expr::value(ast::Value::SingleQuotedString(text));
+    let interval = |micros: i128| ast::Expr::Cast {
+        kind: ast::CastKind::Cast,
+        expr: Box::new(text(format!("{micros} microseconds"))),
+        data_type: ast::DataType::Interval {
+            fields: None,
+            precision: None,
+        },
+        array: false,
+        format: None,
     };
-    let latest = format!("date_bin({}, {time}, '{origin}')", &interval(slide)[2..]);
+    let binary = |left: &ast::Expr, op, right| ast::Expr::BinaryOp {
+        left: Box::new(left.clone()),
+        op,
+        right: Box::new(right),
+    };
+    let origin = text(Value::Timestamp((offset % slide) as i64).to_string());
+    let latest = syntax::call("date_bin", &[&interval(slide), time, &origin]);
+    let moved = |micros| match micros {
+        0 => latest.clone(),
+        _ => binary(&latest, ast::BinaryOperator::Plus, interval(micros)),
+    };
     let branch = |earlier: i128| {
-        let start = match earlier {
-            0 => latest.clone(),
-            _ => format!("{latest} {}", interval(-earlier * slide)),
-        };
-        let end = format!("{latest} {}", interval(size - earlier * slide));
-        let is_within = match (earlier + 1) * slide <= size {
-            true => format!("{time} IS NOT NULL"),
-            false => format!("{time} < {end}"),
-        };
-        format!(
-            "SELECT *, {start} AS window_start, {end} AS window_end FROM {table} WHERE {is_within}"
-        )
+        let (start, end, mut select) = (
+            moved(-earlier * slide),
+            moved(size - earlier * slide),
+            rows.clone(),
+        );
+        select.selection = Some(match (earlier + 1) * slide <= size {
+            true => ast::Expr::IsNotNull(Box::new(time.clone())),
+            false => binary(time, ast::BinaryOperator::Lt, end.clone()),
+        });
+        for (expr, name) in [(start, "window_start"), (end, "window_end")] {
+            select.projection.push(ast::SelectItem::ExprWithAlias {
+                expr,
+                alias: name.into(),
+            });
+        }
+        ast::SetExpr::Select(Box::new(select))
     };
-    let branches = (0..(size + slide - 1) / slide).map(branch);
-    Ok(Vec::from_iter(branches).join(" UNION ALL "))
+    syntax::union_all((0..(size + slide - 1) / slide).map(branch)).map(syntax::query_of)
 }
 
 fn argument(arg: &FunctionArg) -> Option<&ast::Expr> {

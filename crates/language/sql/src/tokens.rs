@@ -1,6 +1,7 @@
 //! Cuts SQL text into statements. [`Source::parse`] is the one place where a user's text becomes a
 //! syntax tree, so it is where the [`limits`] on depth and time are enforced.
 
+use sqlparser::ast;
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer, TokenizerError};
@@ -17,11 +18,12 @@ pub(crate) struct Source<'a> {
 impl Source<'_> {
     /// Runs `grammar`, which must consume the whole statement.
     pub fn parse<T>(
-        self,
+        mut self,
         grammar: impl FnOnce(&mut Parser) -> Result<T, Unparsed>,
     ) -> Result<T, SqlError> {
         limits::check_tokens(&self.tokens)?;
         check_spellings(&self.tokens)?;
+        mark_as_of_joins(&mut self.tokens);
         contain(|| {
             let dialect = Corrected::new(self.tokens.len());
             let mut parser = Parser::new(&dialect)
@@ -34,6 +36,28 @@ impl Source<'_> {
             }
         })
     }
+}
+
+/// The parser knows only another spelling of `ASOF JOIN`. But it lets `GLOBAL` precede any join, which
+/// means nothing here, and so stands for `ASOF` in a tree.
+fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
+    for at in 1..tokens.len() {
+        if is_word(&tokens[at - 1], "asof")
+            && ["join", "inner", "left", "right", "full"]
+                .iter()
+                .any(|it| is_word(&tokens[at], it))
+        {
+            tokens[at - 1].token = Token::make_keyword("GLOBAL");
+        }
+    }
+}
+
+/// Parses one query.
+pub(crate) fn query(sql: &str) -> Result<ast::Query, SqlError> {
+    let source = split(sql)?
+        .pop()
+        .ok_or_else(|| SqlError::internal("a query is empty"))?;
+    source.parse(|parser| Ok(*parser.parse_query()?))
 }
 
 /// Refuses what the parser would accept although PostgreSQL 15 does not, or would not name.

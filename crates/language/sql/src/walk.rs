@@ -99,3 +99,41 @@ pub fn expressions_mut<B>(
 ) -> ControlFlow<B> {
     nodes_mut(node, &mut Expressions(visit))
 }
+
+/// Whether `node` has a call that passes `test`, other than in a subquery.
+pub(crate) fn calls(node: &impl Visit, test: fn(&crate::ast::Function) -> bool) -> bool {
+    struct Finder {
+        subqueries: usize,
+        test: fn(&crate::ast::Function) -> bool,
+    }
+    impl Visitor for Finder {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &crate::ast::Query) -> ControlFlow<()> {
+            self.subqueries += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &crate::ast::Query) -> ControlFlow<()> {
+            self.subqueries -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn pre_visit_expr(&mut self, expr: &crate::ast::Expr) -> ControlFlow<()> {
+            match expr {
+                crate::ast::Expr::Function(call) if self.subqueries == 0 && (self.test)(call) => {
+                    ControlFlow::Break(())
+                }
+                _ => ControlFlow::Continue(()),
+            }
+        }
+    }
+    nodes(
+        node,
+        &mut Finder {
+            subqueries: 0,
+            test,
+        },
+    )
+    .is_break()
+}

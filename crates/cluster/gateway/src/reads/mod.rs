@@ -67,7 +67,7 @@ pub(crate) struct Polls {
     results: Results,
     coalescing: Coalescing,
     admission: Admission,
-    requests: mpsc::Sender<Keep>,
+    requests: mpsc::Sender<(Keep, Option<skewproof_query::View>)>,
 }
 
 impl Polls {
@@ -128,9 +128,14 @@ impl Client {
         })
     }
 
-    async fn log_requests(self, mut requests: mpsc::Receiver<Keep>) {
-        while let Some(request) = requests.recv().await {
-            if let Some(command) = skewproof_define::keeping(&self.0.control.state(), &request) {
+    async fn log_requests(
+        self,
+        mut requests: mpsc::Receiver<(Keep, Option<skewproof_query::View>)>,
+    ) {
+        while let Some((request, view)) = requests.recv().await {
+            if let Some(command) =
+                skewproof_define::keeping(&self.0.control.state(), &request, view)
+            {
                 // If this fails, the read will come again.
                 let _ = self.command(command).await;
             }
@@ -212,7 +217,7 @@ impl Poll<'_> {
             .unless_late(&topic, self.in_kept_view(&kept, &request))
             .await
         {
-            let _ = self.polls().requests.try_send(request);
+            let _ = self.polls().requests.try_send((request, None));
             return Ok(fetched);
         }
         let read = Read::Aggregate(aggregation);
@@ -222,9 +227,9 @@ impl Poll<'_> {
         if askings > ASKINGS_TO_KEEP
             && self.asker.keep_above <= Some(fetched.cost.rows / HIDDEN_VIEW_FACTOR)
             && (!is_spread || fetched.cost.entries <= MAX_SPREAD_ENTRIES)
-            && kept.is_faithful(&state.catalog)
+            && let Some(view) = kept.compile(&state.catalog)
         {
-            let _ = self.polls().requests.try_send(request);
+            let _ = self.polls().requests.try_send((request, Some(view)));
         }
         Ok(fetched)
     }
@@ -275,7 +280,7 @@ impl Poll<'_> {
         let state = (self.snapshot)
             .map_or_else(|| self.client.0.control.state(), |it| it.pin.state.clone());
         let view = state.readable_kept(state.find_kept(request.source, &request.query)?)?;
-        let selection = (kept.selection(view)).filter(|_| kept.is_faithful(&state.catalog))?;
+        let selection = (kept.selection(view)).filter(|_| kept.is_kept_in(view, &state.catalog))?;
         let mut fetched = self.select(&selection).await.ok()?;
         kept.complete(&mut fetched.rows);
         Some(fetched)

@@ -155,10 +155,15 @@ pub(super) fn finishes_cheaply(view: &View) -> bool {
     view.having.iter().chain(&view.outputs).all(Expr::is_cheap)
 }
 
+/// Whether the values of an aggregate's parts say anything about the whole.
+fn has_bound(view: &View, index: usize) -> bool {
+    !matches!(view.aggregates[index].function, Function::OfValues(_))
+}
+
 /// Whether parts together can rank earlier than each does alone.
 fn adds_up(view: &View, index: usize, direction: Direction) -> bool {
     match view.aggregates[index].function {
-        Function::Sum => true,
+        Function::Sum | Function::OfValues(_) => true,
         Function::Count => direction.descending,
         Function::Avg | Function::Min | Function::Max | Function::Latest => false,
         // It lies between the least and the greatest of the parts' percentiles, as a mean does.
@@ -180,7 +185,9 @@ fn lead_of_order(selection: &Selection) -> Vec<Lead> {
         {
             None if needs_only_keys(view, &term) => leads.push(Lead::Key(term, direction)),
             Some(index)
-                if !has_aggregate && (leads.is_empty() || !adds_up(view, index, direction)) =>
+                if !has_aggregate
+                    && has_bound(view, index)
+                    && (leads.is_empty() || !adds_up(view, index, direction)) =>
             {
                 has_aggregate = true;
                 leads.push(Lead::Aggregate(index, direction));
@@ -207,7 +214,9 @@ fn as_threshold(view: &View, condition: &Expr) -> Option<(Lead, Place)> {
         [Expr::Literal(constant, _), Expr::Column(column, _)] => (column, constant, true),
         _ => return None,
     };
-    let index = column.checked_sub(view.group_keys)?;
+    let index = column
+        .checked_sub(view.group_keys)
+        .filter(|it| has_bound(view, *it))?;
     let descending = match comparison {
         Comparison::Greater | Comparison::GreaterOrEqual => !is_flipped,
         Comparison::Less | Comparison::LessOrEqual => is_flipped,

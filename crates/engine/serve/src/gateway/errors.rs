@@ -50,8 +50,12 @@ pub(super) fn expressions_can_fail(view: &View) -> bool {
 /// others as quickly as a top-N does.
 fn deciding_count(view: &View) -> Option<Lead> {
     let mut aggregates = view.aggregates.iter();
-    let has_sum =
-        (aggregates.clone()).any(|it| matches!(it.function, Function::Sum | Function::Avg));
+    let has_sum = (aggregates.clone()).any(|it| {
+        matches!(
+            it.function,
+            Function::Sum | Function::Avg | Function::OfValues(_)
+        )
+    });
     let count = aggregates.position(|it| it.argument == Argument::Star)?;
     (!has_sum && !expressions_can_fail(view)).then_some(Lead::Aggregate(count, LARGEST_FIRST))
 }

@@ -165,7 +165,13 @@ impl Expr {
                 matches!(args[..], [Self::Column(..), Self::Literal(..)])
             }
             Self::Call(
-                Operator::Text(_) | Operator::Array(_) | Operator::JsonMember | Operator::SortKey,
+                Operator::Text(_)
+                | Operator::Array(_)
+                | Operator::Json(_)
+                | Operator::Series
+                | Operator::UnpackEach
+                | Operator::JsonMember
+                | Operator::SortKey,
                 ..,
             ) => false,
             Self::Call(Operator::Math(_) | Operator::Statistic(_), _, ty) => is_fixed_size(*ty),
@@ -217,12 +223,15 @@ impl Expr {
 
 /// The cost of compiling the constant pattern that `expr` matches with, if it does.
 fn of_compiling(expr: &Expr) -> usize {
-    use TextFunction::{Extract, Matches, ReplaceMatches};
+    use TextFunction::{Extract, MatchGroups, Matches, ReplaceMatches};
     let Expr::Call(Operator::Text(function), args, _) = expr else {
         return 0;
     };
     match (function, args.get(1)) {
-        (Matches { .. } | Extract | ReplaceMatches, Some(Expr::Literal(Value::Text(text), _))) => {
+        (
+            Matches { .. } | Extract | MatchGroups | ReplaceMatches,
+            Some(Expr::Literal(Value::Text(text), _)),
+        ) => {
             let ignore_case = *function == Matches { ignore_case: true };
             let states = Pattern::new(text, ignore_case).map_or(0, |pattern| pattern.states);
             PATTERN_COST + STATE_COST * states
@@ -271,7 +280,10 @@ pub(super) fn of_call(operator: Operator, args: &[Value], ty: Type) -> usize {
         (Operator::Text(Matches { ignore_case }), [Text(text), Text(pattern)]) => {
             at_each_place(text, states(pattern, ignore_case))
         }
-        (Operator::Text(Extract), [Text(text), Text(pattern)]) => {
+        (Operator::Json(super::JsonFunction::Contains), [Text(whole), Text(part)]) => {
+            at_each_place(whole, part.matches(',').count())
+        }
+        (Operator::Text(Extract | TextFunction::MatchGroups), [Text(text), Text(pattern), ..]) => {
             at_each_place(text, states(pattern, false))
         }
         (Operator::Text(ReplaceMatches), [Text(text), Text(pattern), Text(to), Text(flags)]) => {

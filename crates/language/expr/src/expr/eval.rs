@@ -2,7 +2,7 @@
 //!
 //! Arguments are evaluated from left to right, and the first failure is the result.
 
-use super::pack::{pack, unpack};
+use super::pack::{pack, unpack, unpack_each};
 use super::sort_key::sort_key;
 use super::{Expr, Operator, TextFunction, cost, ill_typed};
 use crate::{SqlError, Type, Value};
@@ -109,7 +109,12 @@ fn call<R: Columns + ?Sized>(
             row.spend(|| cost::of_call(operator, &values, ty))?;
             function.apply(&values)
         }
-        (Operator::Text(function @ TextFunction::Join), _) => {
+        (Operator::Json(function), _) => {
+            let values = values.collect::<Result<Vec<_>, _>>()?;
+            row.spend(|| cost::of_call(operator, &values, ty))?;
+            function.apply(&values, ty)
+        }
+        (Operator::Text(function @ (TextFunction::Join | TextFunction::Interpolate)), _) => {
             match values.collect::<Result<Vec<_>, _>>()? {
                 values if values.first().is_some_and(Value::is_null) => Ok(Value::Null),
                 values => function.apply(&values),
@@ -163,6 +168,17 @@ fn strict(operator: Operator, values: &[Value], ty: Type) -> Result<Value, SqlEr
         (Operator::SortKey, [value]) => sort_key(value),
         (Operator::Unpack, [Value::Text(row), Value::Int(index)]) => {
             unpack(row, *index as usize, ty).ok_or_else(ill_typed)
+        }
+        (
+            Operator::UnpackEach,
+            [
+                Value::Text(rows),
+                Value::Int(index),
+                Value::Int(width @ 1..),
+            ],
+        ) => unpack_each(rows, *index as usize, *width as usize).ok_or_else(ill_typed),
+        (Operator::Series, [start, end, step]) => {
+            super::list::series(start, end, step, ty.element().unwrap_or(ty))
         }
         (Operator::Statistic(function), _) => function.apply(values, ty),
         (Operator::OneRow, [Value::Boolean(true)]) => Err(SqlError::several_rows()),

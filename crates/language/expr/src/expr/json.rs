@@ -21,7 +21,7 @@ pub fn parse(text: &str) -> Result<Value, SqlError> {
     Ok(printed.as_str().into())
 }
 
-fn read<'a, T: serde::Deserialize<'a>>(json: &'a str) -> Result<T, SqlError> {
+pub(super) fn read<'a, T: serde::Deserialize<'a>>(json: &'a str) -> Result<T, SqlError> {
     serde_json::from_str(json).map_err(|_| SqlError::invalid_text(Type::Jsonb, json))
 }
 
@@ -90,6 +90,11 @@ pub(super) fn member(document: &str, key: &Value, ty: Type) -> Result<Value, Sql
         }
         _ => return Err(ill_typed()),
     };
+    shown(found, ty)
+}
+
+/// A part of a document, as JSONB or as TEXT.
+pub(super) fn shown(found: Option<&str>, ty: Type) -> Result<Value, SqlError> {
     Ok(match (found, ty) {
         (None, _) | (Some("null"), Type::Text) => Value::Null,
         (Some(json), Type::Text) if json.starts_with('"') => read::<String>(json)?.as_str().into(),

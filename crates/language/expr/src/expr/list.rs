@@ -4,8 +4,8 @@ use serde::{Deserialize, Serialize};
 
 use super::quote::name_parts;
 use super::string::checked_length;
-use super::{Comparison, ill_typed};
-use crate::{SqlError, Value};
+use super::{Arithmetic, Comparison, TimeFunction, ill_typed};
+use crate::{SqlError, Type, Value};
 
 const MAX_BUILT_ITEMS: usize = 1_000_000;
 
@@ -87,6 +87,33 @@ impl ArrayFunction {
             _ => return Err(ill_typed()),
         })
     }
+}
+
+/// The array of `generate_series`, whose values are of type `ty`.
+pub(super) fn series(
+    start: &Value,
+    end: &Value,
+    step: &Value,
+    ty: Type,
+) -> Result<Value, SqlError> {
+    let direction = step.cmp(&Value::parse(
+        "0",
+        if ty.is_time() { Type::Interval } else { ty },
+    )?);
+    if direction.is_eq() {
+        return Err(SqlError::new("22023", "step size cannot equal zero"));
+    }
+    // A value that is too large for its type is also past the end.
+    let next = |value: &Value| match ty.is_time() {
+        true => TimeFunction::Add
+            .apply(&[value.clone(), step.clone()], ty)
+            .ok(),
+        false => Arithmetic::Add.apply(value, step, ty).ok(),
+    };
+    built(
+        std::iter::successors(Some(start.clone()), next)
+            .take_while(|value| value.cmp(end) != direction),
+    )
 }
 
 fn built(items: impl Iterator<Item = Value>) -> Result<Value, SqlError> {

@@ -5,7 +5,8 @@ use std::cmp::Ordering;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Arithmetic, ArrayFunction, Expr, MathFunction, Statistic, TextFunction, TimeFunction, cast,
+    Arithmetic, ArrayFunction, Expr, JsonFunction, MathFunction, Statistic, TextFunction,
+    TimeFunction, cast,
 };
 use crate::{MAX_PRECISION, Type, Value};
 
@@ -57,6 +58,13 @@ pub enum Operator {
     Unpack,
     /// A part of a statistical aggregate.
     Statistic(Statistic),
+    /// The array of one text field of some packed rows, which are end to end. The other arguments are
+    /// the field's index, and how many fields a row has.
+    UnpackEach,
+    /// The array of the values of `generate_series(start, end, step)`.
+    Series,
+    /// A function of JSONB.
+    Json(JsonFunction),
     /// A member of a JSONB object or array, as JSONB or as TEXT.
     JsonMember,
     /// True, unless its argument says that a scalar subquery has several rows, which is an error.
@@ -87,6 +95,17 @@ pub enum Comparison {
 }
 
 impl Comparison {
+    /// The comparison that means the same with its sides exchanged.
+    pub fn mirrored(self) -> Self {
+        match self {
+            Self::Less => Self::Greater,
+            Self::LessOrEqual => Self::GreaterOrEqual,
+            Self::Greater => Self::Less,
+            Self::GreaterOrEqual => Self::LessOrEqual,
+            same => same,
+        }
+    }
+
     /// Whether the comparison is true of two values in this order.
     pub fn holds(self, order: Ordering) -> bool {
         match self {
@@ -102,7 +121,7 @@ impl Comparison {
 
 impl Operator {
     /// Whether the operator itself might fail on some values of `args`.
-    pub(super) fn can_fail(self, args: &[Expr], ty: Type) -> bool {
+    pub fn can_fail(self, args: &[Expr], ty: Type) -> bool {
         match self {
             Self::Cast => args.iter().any(|arg| cast::can_fail(arg.ty(), ty)),
             Self::Arithmetic(Arithmetic::Divide | Arithmetic::Remainder) => {
@@ -114,9 +133,11 @@ impl Operator {
             }
             Self::Text(function) => function.can_fail(args),
             Self::Math(MathFunction::Scale) => false,
+            Self::Json(function) => function.can_fail(),
             Self::OneRow
+            | Self::Series
             | Self::Math(_)
-            | Self::Statistic(Statistic::Variance(_))
+            | Self::Statistic(Statistic::Variance(_) | Statistic::Regression(_))
             | Self::Time(_)
             | Self::Zoned(_)
             | Self::Array(

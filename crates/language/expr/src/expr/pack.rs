@@ -85,6 +85,15 @@ pub(super) fn unpack(packed: &str, index: usize, ty: Type) -> Option<Value> {
     }
 }
 
+/// The texts in the field at `index` of each row, given rows of `width` fields end to end.
+pub(super) fn unpack_each(rows: &str, index: usize, width: usize) -> Option<Value> {
+    let fields = rows.split_terminator(END).skip(index).step_by(width);
+    fields
+        .map(|field| unpack(field, 0, Type::Text))
+        .collect::<Option<_>>()
+        .map(Value::Array)
+}
+
 /// The start of a packed row, which has so many of its fields.
 pub fn leading_fields(packed: &str, fields: usize) -> &str {
     let fields = packed.split_inclusive(END).take(fields);

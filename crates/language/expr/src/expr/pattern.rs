@@ -125,6 +125,29 @@ impl Pattern {
         Ok(found.map_or(Value::Null, |found| text[found].into()))
     }
 
+    /// The array of what each group matches, or of what the whole pattern does if it has no group.
+    pub fn groups(&self, text: &str) -> Result<Value, SqlError> {
+        self.require_chain()?;
+        if self.regex.captures_len() > MAX_CAPTURES
+            && self.written.matches('(').count() > MAX_CAPTURES
+        {
+            return Err(SqlError::unsupported(format_args!(
+                "regexp_match with more than {MAX_CAPTURES} groups"
+            )));
+        }
+        let Some(groups) = self.find(text, 0, &mut Progress::default()) else {
+            return Ok(Value::Null);
+        };
+        let groups = groups
+            .into_iter()
+            .skip(usize::from(self.regex.captures_len() > 1));
+        Ok(Value::Array(
+            groups
+                .map(|it| it.map_or(Value::Null, |found| text[found].into()))
+                .collect(),
+        ))
+    }
+
     /// In the replacement, `\1` to `\9` are groups, and `\&` is the whole match.
     pub fn replace(&self, text: &str, replacement: &str, all: bool) -> Result<Value, SqlError> {
         self.require_chain()?;

@@ -114,7 +114,7 @@ pub(super) fn has_zone(ty: Type) -> bool {
 pub(super) fn rules_of(name: &str) -> Result<Zone, SqlError> {
     match name.parse() {
         Ok(_) if NAMES_OF_UTC.contains(&name.trim_start_matches("Etc/")) => Ok(Zone::UTC),
-        Ok(zone) => Ok(Zone::Always(zone)),
+        Ok(zone) => Ok(Zone::Named(zone)),
         Err(_) => posix(name)
             .map(|(_, east)| Zone::Fixed(east))
             .ok_or_else(|| {

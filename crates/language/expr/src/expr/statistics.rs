@@ -7,7 +7,7 @@
 use num_bigint::BigInt;
 use serde::{Deserialize, Serialize};
 
-use super::{Arithmetic, MathFunction, ill_typed};
+use super::{Arithmetic, MathFunction, Regression, ill_typed};
 use crate::numeric::power_of_ten;
 use crate::{Numeric, SqlError, Type, Value};
 
@@ -31,6 +31,10 @@ pub enum Statistic {
     Variance(Variance),
     /// The nearest double that has few bits. It never falls as its argument rises.
     Coarse,
+    /// One part of the product of two doubles. Part 0 is the rounded product, and part 1 is the rest.
+    ProductPart(u8),
+    /// From the count, and the exact sums of y, of x and of [their products](Regression::PRODUCTS).
+    Regression(Regression),
 }
 
 /// One of the variances or standard deviations.
@@ -49,6 +53,15 @@ impl Statistic {
             (Self::Coarse, [Value::Double(value)]) => Ok(Value::Double(coarse(*value))),
             (Self::SquarePart(0), [Value::Double(x)]) => Ok(Value::Double(x * x)),
             (Self::SquarePart(_), [Value::Double(x)]) => Ok(Value::Double(x.mul_add(*x, -x * x))),
+            (Self::ProductPart(0), [Value::Double(a), Value::Double(b)]) => {
+                Ok(Value::Double(a * b))
+            }
+            (Self::ProductPart(_), [Value::Double(a), Value::Double(b)]) => {
+                Ok(Value::Double(a.mul_add(*b, -a * b)))
+            }
+            (Self::Regression(regression), [Value::Int(count), sums @ ..]) => {
+                regression.of(*count, &Vec::from_iter(sums.iter().map(read_sum)))
+            }
             (Self::SquarePart(part), [Value::Int(int)]) => Ok(square_part((*int).into(), part)),
             (Self::SquarePart(part), [Value::Decimal { digits, .. }]) => {
                 Ok(square_part(*digits, part))
@@ -87,7 +100,7 @@ fn square_part(digits: i128, part: u8) -> Value {
 }
 
 /// The number `digits * 2^exponent`.
-type Sum = (BigInt, i16);
+pub(super) type Sum = (BigInt, i16);
 
 /// `None` if the sum is not finite.
 fn read_sum(value: &Value) -> Option<Sum> {
@@ -113,20 +126,14 @@ impl Variance {
 
     fn of_doubles(self, count: i64, sums: &[Option<Sum>]) -> Result<Value, SqlError> {
         let overflow = || SqlError::new("22003", "value out of range: overflow");
-        let ((sum, exponent), rounded, rest) = match sums {
+        let (sum, rounded, rest) = match sums {
             [Some(sum), Some(rounded), Some(rest)] => (sum, rounded, rest),
             [None, ..] => return Ok(Value::Double(f64::NAN)),
             _ => return Err(overflow()),
         };
-        let terms = [
-            (&rounded.0 * count, i32::from(rounded.1)),
-            (&rest.0 * count, i32::from(rest.1)),
-            (-(sum * sum), 2 * i32::from(*exponent)),
-        ];
-        let least = terms.iter().map(|term| term.1).min().unwrap_or(0);
-        let aligned = terms.map(|(digits, exponent)| digits << (exponent - least));
+        let (spread, least) = spread(count, [sum, sum], [rounded, rest]);
         // The squares of tiny values have lost digits, and so can add up to too little.
-        let spread = aligned.iter().sum::<BigInt>().max(BigInt::ZERO);
+        let spread = spread.max(BigInt::ZERO);
         let divisor = BigInt::from(count) * (count - i64::from(self.sample));
         match quotient(spread, &divisor, least) {
             f64::INFINITY => Err(overflow()),
@@ -168,6 +175,31 @@ impl Variance {
             |value, places| MathFunction::Round.apply(&[value, Value::Int(places)], Type::Numeric);
         let padded = round(variance, places + GUARD_PLACES)?;
         round(MathFunction::Sqrt.apply(&[padded], Type::Numeric)?, places)
+    }
+}
+
+/// n Σab - Σa Σb as its digits and its power of two, given the sums of the two parts of the products.
+pub(super) fn spread(count: i64, [a, b]: [&Sum; 2], [rounded, rest]: [&Sum; 2]) -> (BigInt, i32) {
+    let terms = [
+        (&rounded.0 * count, i32::from(rounded.1)),
+        (&rest.0 * count, i32::from(rest.1)),
+        (-(&a.0 * &b.0), i32::from(a.1) + i32::from(b.1)),
+    ];
+    let least = terms.iter().map(|term| term.1).min().unwrap_or(0);
+    (
+        terms
+            .into_iter()
+            .map(|(digits, exponent)| digits << (exponent - least))
+            .sum(),
+        least,
+    )
+}
+
+/// [`quotient`] for a dividend of either sign.
+pub(super) fn signed_quotient(dividend: BigInt, divisor: i64, exponent: i32) -> f64 {
+    match dividend < BigInt::ZERO {
+        true => -quotient(-dividend, &divisor.into(), exponent),
+        false => quotient(dividend, &divisor.into(), exponent),
     }
 }
 

@@ -77,6 +77,12 @@ pub enum TextFunction {
     QuoteIdentifier,
     /// As a literal in SQL.
     QuoteLiteral,
+    /// `format`: the first argument, with the others in the places that it marks. Those may be NULL.
+    Interpolate,
+    /// The MD5 hash, in hexadecimal.
+    Md5,
+    /// The array of what the groups of a regular expression match first, with the flag `i`.
+    MatchGroups,
 }
 
 impl TextFunction {
@@ -99,6 +105,8 @@ impl TextFunction {
                     | Self::Matches { .. }
                     | Self::Extract
                     | Self::ReplaceMatches
+                    | Self::Interpolate
+                    | Self::MatchGroups
                     | Self::Repeat
                     | Self::PadStart
                     | Self::PadEnd
@@ -111,7 +119,7 @@ impl TextFunction {
     pub(super) fn apply(self, values: &[Value]) -> Result<Value, SqlError> {
         if matches!(
             self,
-            Self::Matches { .. } | Self::Extract | Self::ReplaceMatches
+            Self::Matches { .. } | Self::Extract | Self::ReplaceMatches | Self::MatchGroups
         ) && skewproof_slice::can_pause()
             && let cost = cost::of_call(Operator::Text(self), values, Type::Text)
             && cost > cost::LONG_SEARCH_COST
@@ -184,6 +192,14 @@ impl TextFunction {
                 }
                 compiled(pattern, flags.contains('i'))?.replace(text, to, flags.contains('g'))?
             }
+            (Self::MatchGroups, [Text(pattern), Text(flags)]) => {
+                if flags.contains(|flag| flag != 'i') {
+                    return Err(SqlError::unsupported(format_args!(
+                        "regexp_match with the flags '{flags}'"
+                    )));
+                }
+                compiled(pattern, !flags.is_empty())?.groups(text)?
+            }
             (Self::OctetLength, []) => Int(text.len() as i64),
             (Self::CodePoint, []) => Int(text
                 .chars()
@@ -244,6 +260,8 @@ impl TextFunction {
                     .filter_map(|c| *replacements.get(&c).unwrap_or(&Some(c)))
                     .collect()
             }
+            (Self::Interpolate, _) => super::interpolate::interpolate(text, rest)?,
+            (Self::Md5, []) => format!("{:x}", md5::compute(text)),
             (Self::QuoteIdentifier, []) => quote_identifier(text),
             (Self::QuoteLiteral, []) => quote_literal(text),
             _ => return Err(ill_typed()),

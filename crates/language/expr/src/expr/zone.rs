@@ -12,9 +12,7 @@ use chrono_tz::{TZ_VARIANTS, Tz, TzOffset};
 use crate::SqlError;
 use crate::interval::{DAY, SECOND};
 
-/// The years 1970 to 2099. Builds of the database differ on earlier times, and ours lists no later ones.
-const KNOWN: Range<i64> = -DAY..47_482 * DAY;
-/// The last of those years. Every zone follows a plain rule in them, and their Marches start on every weekday.
+/// The last years that the database lists. Every zone follows a plain rule in them, and their Marches start on every weekday.
 const LAST_YEARS: Range<i32> = 2088..2100;
 
 /// A time zone.
@@ -22,10 +20,8 @@ const LAST_YEARS: Range<i32> = 2088..2100;
 pub enum Zone {
     /// So many microseconds east of UTC.
     Fixed(i64),
-    /// A zone of the database, from 1970 to 2099.
-    Recent(Tz),
-    /// A zone of the database at all times. After 2099 its last rule goes on.
-    Always(Tz),
+    /// A zone of the database . After 2099 its last rule goes on.
+    Named(Tz),
 }
 
 impl Zone {
@@ -39,7 +35,7 @@ impl Zone {
             return Ok(Self::UTC);
         }
         match in_database(name) {
-            Some(zone) if name.contains('/') => Ok(Self::Recent(zone)),
+            Some(zone) if name.contains('/') => Ok(Self::Named(zone)),
             _ => Err(SqlError::unsupported(format_args!("time zone \"{name}\""))),
         }
     }
@@ -68,10 +64,7 @@ impl Zone {
     pub(crate) fn offset(self, instant: i64) -> Result<i64, SqlError> {
         match self {
             Self::Fixed(offset) => Ok(offset),
-            Self::Recent(zone) if !KNOWN.contains(&instant) => Err(SqlError::unsupported(
-                format_args!("time zone \"{zone}\" before 1970 or after 2099"),
-            )),
-            Self::Recent(zone) | Self::Always(zone) => {
+            Self::Named(zone) => {
                 Ok(i64::from(rule_at(zone, instant)?.fix().local_minus_utc()) * SECOND)
             }
         }

@@ -127,6 +127,7 @@ impl Placer<'_> {
                 input,
                 limit,
                 offset,
+                ..
             } => {
                 if let Some((selection, _)) = unlimited_read(input) {
                     (selection.limit, selection.offset) = (*limit, *offset);

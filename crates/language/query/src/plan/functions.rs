@@ -1,10 +1,12 @@
 //! The functions that are not scalar: aggregates, window functions, and those that return sets.
 
+use serde::{Deserialize, Serialize};
+
 use super::ColumnId;
-use crate::{Aggregate, Expr, SortKey, Type, Value, Variance};
+use crate::{Aggregate, Argument, Expr, Function, Regression, SortKey, Type, Value, Variance};
 
 /// One call of an aggregate function.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Measure {
     /// What is computed.
     pub reducer: Reducer,
@@ -21,7 +23,7 @@ pub struct Measure {
 }
 
 /// What a [`Measure`] computes. All but `ArrayAgg` skip NULLs.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reducer {
     /// One of the aggregates of views, computed with the same exact states.
     Exact(Aggregate),
@@ -40,10 +42,12 @@ pub enum Reducer {
     PercentileCont(Option<f64>),
     /// The variance of doubles, or of decimals.
     Variance(Variance),
+    /// A statistic of pairs of doubles. If either argument is NULL, both are.
+    Regression(Regression),
 }
 
 /// The window functions that share one partitioning and one order.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Window {
     /// Rows that agree on these are one partition.
     pub partition: Vec<Expr>,
@@ -54,7 +58,7 @@ pub struct Window {
 }
 
 /// One call of a window function.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WindowCall {
     /// What is computed.
     pub function: WindowFunction,
@@ -63,7 +67,7 @@ pub struct WindowCall {
 }
 
 /// The window functions, with their arguments. Each means what its namesake in PostgreSQL does.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[expect(missing_docs, reason = "the names are PostgreSQL's")]
 pub enum WindowFunction {
     RowNumber,
@@ -82,11 +86,16 @@ pub enum WindowFunction {
     /// `nth_value`, and `first_value` as its case for 1.
     NthValue(Expr, Expr),
     LastValue(Expr),
+    /// The value in the nearest row, up to this one, of which `marker` is true. It is for `ASOF JOIN`.
+    LastMarked {
+        value: Expr,
+        marker: Expr,
+    },
     Aggregate(Measure),
 }
 
 /// The rows of a partition from one bound to another, both included.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frame {
     /// Where it starts.
     pub start: FrameBound,
@@ -95,7 +104,7 @@ pub struct Frame {
 }
 
 /// One end of a [`Frame`]. A negative distance is before the current row.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum FrameBound {
     /// The partition's own end.
     Unbounded,
@@ -138,6 +147,38 @@ pub enum SetFunction {
 }
 
 impl Measure {
+    /// A plain call of one of the aggregates that views keep, for an argument that it takes.
+    pub fn of(function: Function, argument: Expr) -> Self {
+        let input = argument.ty();
+        let ty = function.result_type(input).unwrap_or(input);
+        let reducer = match function {
+            Function::Sum | Function::Avg if !input.is_stored() || input == Type::Real => {
+                Reducer::Total {
+                    average: function == Function::Avg,
+                }
+            }
+            // The states need only the argument's type; its values come from the measure.
+            _ => Reducer::Exact(Aggregate {
+                function,
+                argument: Argument::Across(Expr::Column(0, input)),
+                ty,
+            }),
+        };
+        Self::reducing(reducer, vec![argument], ty)
+    }
+
+    /// A plain call of any aggregate.
+    pub fn reducing(reducer: Reducer, args: Vec<Expr>, ty: Type) -> Self {
+        Self {
+            reducer,
+            args,
+            filter: None,
+            distinct: false,
+            order: Vec::new(),
+            ty,
+        }
+    }
+
     /// Every expression in it.
     pub fn expressions(&self) -> Vec<&Expr> {
         let order = self.order.iter().map(|key| &key.expr);
@@ -156,7 +197,9 @@ macro_rules! window_expressions {
         for (_, WindowCall { function, frame }) in $($borrow)+ $window.calls {
             match function {
                 WindowFunction::Ntile(only) | WindowFunction::LastValue(only) => all.push(only),
-                WindowFunction::NthValue(value, nth) => all.extend([value, nth]),
+                WindowFunction::NthValue(value, other) | WindowFunction::LastMarked { value, marker: other } => {
+                    all.extend([value, other]);
+                }
                 WindowFunction::Shift { value, offset, default, .. } => {
                     all.extend([value, offset, default]);
                 }

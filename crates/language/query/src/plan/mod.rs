@@ -167,7 +167,7 @@ impl Environment for Catalog {
             let message = format!("\"{name}\" is a stream: create a materialized view to read it");
             return Err(SqlError::new("42809", message));
         }
-        if self.view(name).is_some_and(|view| view.ranking().is_some()) {
+        if self.view(name).is_some_and(|view| view.is_only_for_views()) {
             let what = format_args!("reading \"{name}\", which ranks rows for another view,");
             return Err(SqlError::unsupported(what));
         }

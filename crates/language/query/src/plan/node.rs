@@ -80,11 +80,12 @@ pub enum Plan {
         keep: Option<usize>,
         carried: Vec<ColumnId>,
     },
-    /// At most `limit` rows, after the first `offset`.
+    /// At most `limit` rows, after the first `offset`. Only a view can also keep the last one's ties.
     Limit {
         input: Box<Plan>,
         limit: Option<usize>,
         offset: usize,
+        with_ties: bool,
     },
     /// Combines `branches` into rows of `columns`. Only a union has more than two branches.
     Set {
@@ -228,11 +229,13 @@ impl Plan {
         }
     }
 
-    pub(super) fn inputs(&self) -> Vec<&Self> {
+    /// The operators directly below it.
+    pub fn inputs(&self) -> Vec<&Self> {
         inputs!(self, iter, &)
     }
 
-    pub(super) fn inputs_mut(&mut self) -> Vec<&mut Self> {
+    /// The same, to be changed.
+    pub fn inputs_mut(&mut self) -> Vec<&mut Self> {
         inputs!(self, iter_mut, &mut)
     }
 
@@ -266,7 +269,7 @@ impl Plan {
     }
 
     /// The columns that this operator itself gives values to, other than by passing them on.
-    pub(super) fn own_columns(&self) -> Vec<ColumnId> {
+    pub fn own_columns(&self) -> Vec<ColumnId> {
         match self {
             Self::Values { columns, .. }
             | Self::Scan { columns, .. }

@@ -3,11 +3,11 @@
 
 use sqlparser::ast::{BinaryOperator, Expr as Written, UnaryOperator};
 
-use super::aggregates::AGGREGATES;
+use super::aggregates::{AGGREGATES, plain_call};
+use super::casts;
 use super::composites::row_fields;
 use super::functions::{VARIADIC, is_operator};
 use super::signatures::{Build, SIGNATURES, all_types};
-use super::{AggregateCall, casts};
 use crate::{Expr, Type};
 
 /// One function, operator, cast, aggregate or form of syntax.
@@ -139,13 +139,7 @@ pub fn accepted() -> Vec<Accepted> {
         let targets = all_types().filter(|&to| casts::exists(from, to));
         all.extend(targets.map(|to| item("cast", "CAST", Some((vec![from], to)))));
         for (name, function) in AGGREGATES {
-            let call = AggregateCall::new(
-                function,
-                name,
-                vec![Expr::Column(0, from).into()],
-                false,
-                None,
-            );
+            let call = plain_call(function, name, vec![Expr::Column(0, from).into()]);
             all.extend(
                 call.ok()
                     .map(|call| item("aggregate", name, Some((vec![from], call.ty.bare())))),

@@ -4,14 +4,9 @@ use sqlparser::ast::{
     self, CeilFloorKind, DateTimeField, Expr as Written, FunctionArg, FunctionArgExpr,
 };
 
-use super::aggregates::AggregateCall;
-use super::composed::{is_composed, ordered_value};
 use super::term::Term;
-use super::{Binder, NOW, functions};
-use crate::{Expr, Operator, SqlError, Type, Value, syntax};
-
-/// What a lowered subquery calls for [`Operator::OneRow`].
-pub(crate) const ONE_ROW: &str = "one row";
+use super::{Binder, functions};
+use crate::{SqlError, Value, syntax};
 
 const WHOLE: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
 
@@ -19,7 +14,7 @@ impl Binder<'_> {
     /// An ordinary call, or one of those to which SQL gives a syntax of its own.
     pub(super) fn call_form(&mut self, written: &Written) -> Result<Term, SqlError> {
         match written {
-            Written::Function(function) => self.function(function, None),
+            Written::Function(function) => self.function(function),
             Written::Ceil { expr, field: WHOLE } => self.call("ceil", [&**expr]),
             Written::Floor { expr, field: WHOLE } => self.call("floor", [&**expr]),
             Written::Position { expr, r#in } => self.call("strpos", [&**r#in, expr]),
@@ -79,19 +74,9 @@ impl Binder<'_> {
         functions::call(name, self.terms(args)?)
     }
 
-    /// An aggregate has the type `ty`, if that is given.
-    pub(super) fn function(
-        &mut self,
-        call: &ast::Function,
-        ty: Option<Type>,
-    ) -> Result<Term, SqlError> {
+    /// A call of a scalar function. In a query, the planner has taken those of any other.
+    fn function(&mut self, call: &ast::Function) -> Result<Term, SqlError> {
         let name = syntax::name_in("pg_catalog", &call.name)?;
-        if name == "current_timestamp"
-            && self.allows_now
-            && call.args == ast::FunctionArguments::None
-        {
-            return Ok(Expr::Column(NOW, Type::TimestampTz).into());
-        }
         let ast::FunctionArguments::List(list) = &call.args else {
             return Err(SqlError::unsupported(call));
         };
@@ -100,64 +85,34 @@ impl Binder<'_> {
                 "the window function {name}(...) OVER"
             )));
         }
+        if super::aggregates::is_aggregate(&name) {
+            return Err(SqlError::new(
+                "42803",
+                "aggregate functions are not allowed in a constant",
+            ));
+        }
         if !list.clauses.is_empty()
             || call.uses_odbc_syntax
             || functions::is_operator(&name)
-            || (!call.within_group.is_empty() && ordered_value(&name, call).is_none())
+            || !call.within_group.is_empty()
             || call.null_treatment.is_some()
             || call.parameters != ast::FunctionArguments::None
         {
             return Err(SqlError::unsupported(call));
         }
-        let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
         let args = list.args.iter().map(|arg| match arg {
             FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.term(expr),
-            FunctionArg::Unnamed(FunctionArgExpr::Wildcard) if name == "count" && !distinct => {
-                Ok(Value::Boolean(true).into())
-            }
             _ => Err(SqlError::unsupported(call)),
         });
-        let mut args: Vec<_> = args.collect::<Result<_, _>>()?;
-        if let Some(value) = ordered_value(&name, call) {
-            args.insert(0, self.term(value)?);
-        }
-        if name == "now" && self.allows_now && args.is_empty() && call.filter.is_none() {
-            return Ok(Expr::Column(NOW, Type::TimestampTz).into());
-        }
-        if name == ONE_ROW
-            && let [has_several] = &args[..]
+        let term = functions::call(&name, args.collect::<Result<_, _>>()?)?;
+        if list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
+            || call.filter.is_some()
         {
-            let has_several = has_several.clone().condition(ONE_ROW)?;
-            return Ok(Expr::test(Operator::OneRow, vec![has_several]).into());
+            return Err(SqlError::new(
+                "42809",
+                format!("{name} is not an aggregate function"),
+            ));
         }
-        let function = AggregateCall::function(&name);
-        if function.is_none() && !is_composed(&name) {
-            let term = functions::call(&name, args)?;
-            if distinct || call.filter.is_some() {
-                return Err(SqlError::new(
-                    "42809",
-                    format!("{name} is not an aggregate function"),
-                ));
-            }
-            return Ok(term);
-        }
-        let filter = call
-            .filter
-            .as_ref()
-            .map(|filter| self.predicate(filter, "FILTER"))
-            .transpose()?;
-        let declared = (args.first())
-            .filter(|_| matches!(&*name, super::LEAST | super::GREATEST))
-            .map(Term::passed_on);
-        let result = match function {
-            Some(function) => {
-                let mut call = AggregateCall::new(function, &name, args, distinct, filter)?;
-                call.ty = ty.unwrap_or(call.ty);
-                self.aggregate(call)
-            }
-            None if distinct => Err(SqlError::unsupported(format_args!("{name}(DISTINCT ...)"))),
-            None => self.composed(&name, args, filter.as_ref()),
-        };
-        result.map(|expr| Term::Typed(expr, declared.unwrap_or_default()))
+        Ok(term)
     }
 }

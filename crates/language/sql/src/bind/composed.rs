@@ -1,26 +1,53 @@
-//! The aggregates that are made of others, and so need no state of their own.
+//! The aggregates that are another aggregate of a computed value.
 //!
-//! `arg_min` and `arg_max` are the minimum of a packed row. A variance is a formula over a count and
-//! some exact sums. `approx_percentile` is an exact percentile of rounded values, of which there are few.
+//! `arg_min` and `arg_max` are the minimum of a packed row. `approx_percentile` is an exact percentile of
+//! rounded values, of which there are few. A statistic of pairs sees only those without a NULL.
 
 use sqlparser::ast;
 
 use super::functions::missing;
 use super::term::Term;
-use super::{AggregateCall, Binder};
-use crate::compile::at_fixed_scale;
-use crate::expr::HALF_DIGITS;
 use crate::packing::Packing;
+use crate::plan::{Measure, Reducer};
 use crate::{
-    Expr, Function, MAX_PRECISION, Operator, SortKey, SqlError, Statistic, Type, Value, Variance,
+    Expr, Function, Operator, Regression, SortKey, SqlError, Statistic, Type, Value, Variance,
     syntax,
 };
 
+/// It is exact.
+pub(super) const APPROX_COUNT_DISTINCT: &str = "approx_count_distinct";
 pub(super) const APPROX_PERCENTILE: &str = "approx_percentile";
 
 /// Whether `name` is one of the aggregates of this module.
 pub(super) fn is_composed(name: &str) -> bool {
-    ExtremeRow::is_named(name) || Variance::named(name).is_some() || name == APPROX_PERCENTILE
+    ExtremeRow::is_named(name)
+        || Variance::named(name).is_some()
+        || is_of_pairs(name)
+        || matches!(name, APPROX_PERCENTILE | APPROX_COUNT_DISTINCT)
+}
+
+pub(super) fn is_of_pairs(name: &str) -> bool {
+    Regression::named(name).is_some() || matches!(name, "regr_count" | "regr_avgx" | "regr_avgy")
+}
+
+/// A statistic of `(y, x)`.
+pub(super) fn of_pairs(name: &str, args: Vec<Term>) -> Result<Measure, SqlError> {
+    if args.len() != 2 || !args.iter().all(|arg| arg.fits(Type::Double)) {
+        return Err(missing(name, &args));
+    }
+    let args: Vec<_> = args
+        .into_iter()
+        .map(|arg| arg.to(Type::Double))
+        .collect::<Result<_, _>>()?;
+    let [y, x] = [0, 1].map(|own| unless_null(&args[1 - own], args[own].clone()));
+    Ok(match (Regression::named(name), name) {
+        (Some(regression), _) => {
+            Measure::reducing(Reducer::Regression(regression), vec![y, x], Type::Double)
+        }
+        (None, "regr_avgx") => Measure::of(Function::Avg, x),
+        (None, "regr_avgy") => Measure::of(Function::Avg, y),
+        (None, _) => Measure::of(Function::Count, y),
+    })
 }
 
 /// `arg_min(value, key)` or `arg_max(value, key)`: the value beside the least or the greatest key.
@@ -60,8 +87,7 @@ impl ExtremeRow {
 
     /// What to take the minimum of.
     pub fn argument(&self) -> Expr {
-        let has_key = Expr::test(Operator::IsNull, vec![self.key.clone()]).negated_if(true);
-        filtered(self.packing.pack(), Some(&has_key))
+        unless_null(&self.key, self.packing.pack())
     }
 
     /// The result, given that minimum.
@@ -105,69 +131,15 @@ pub(super) fn checked_fraction(fraction: Value) -> Result<Option<f64>, SqlError>
     }
 }
 
-/// `value` where the filter holds, and NULL elsewhere.
-pub(super) fn filtered(value: Expr, filter: Option<&Expr>) -> Expr {
-    let Some(filter) = filter else { return value };
-    let ty = value.ty();
-    let args = vec![filter.clone(), value, Expr::Literal(Value::Null, ty)];
-    Expr::call(Operator::Case, args, ty)
-}
-
-impl Binder<'_> {
-    /// A call of a [composed](is_composed) aggregate in a view.
-    pub(super) fn composed(
-        &mut self,
-        name: &str,
-        args: Vec<Term>,
-        filter: Option<&Expr>,
-    ) -> Result<Expr, SqlError> {
-        let mut keep = |function, argument: Expr, ty| {
-            argument.check_constants()?;
-            self.aggregate(AggregateCall {
-                function,
-                argument: Some(filtered(argument, filter)),
-                distinct: matches!(function, Function::Percentile(_)),
-                ty,
-            })
-        };
-        if ExtremeRow::is_named(name) {
-            let row = ExtremeRow::new(name, args)?;
-            return Ok(row.result(&keep(Function::Min, row.argument(), Type::Text)?));
-        }
-        let Some(variance) = Variance::named(name) else {
-            let (value, fraction) = approx_percentile(args)?;
-            let value = fraction.map_or(Expr::Literal(Value::Null, Type::Double), |_| value);
-            let function = Function::Percentile(fraction.unwrap_or(0.0).to_bits());
-            return keep(function, value, Type::Double);
-        };
-        let value = match &args[..] {
-            [Term::Typed(value, _)] if value.ty().is_float() => {
-                Some(value.clone().cast(Type::Double))
-            }
-            [Term::Typed(value, _)] if value.ty().is_number() => at_fixed_scale(value),
-            _ => return Err(missing(name, &args)),
-        };
-        let value = value.ok_or_else(|| {
-            SqlError::unsupported(format_args!(
-                "in a view, {name} of a NUMERIC whose scale can vary (cast it to DECIMAL(p,s) or DOUBLE PRECISION)"
-            ))
-        })?;
-        let whole = Type::decimal(MAX_PRECISION, 0);
-        let (parts, part_type, ty) = match value.ty() {
-            Type::Double => (2, Type::Double, Type::Double),
-            Type::Decimal { precision, .. } if precision > HALF_DIGITS => (3, whole, Type::Numeric),
-            _ => (1, whole, Type::Numeric),
-        };
-        let mut args = vec![
-            keep(Function::Count, value.clone(), Type::BigInt)?,
-            Expr::Literal(Value::Int(value.ty().scale().into()), Type::Int),
-            keep(Function::Sum, value.clone(), Type::Text)?,
-        ];
-        for part in (0..parts).map(Statistic::SquarePart) {
-            let part = Expr::call(Operator::Statistic(part), vec![value.clone()], part_type);
-            args.push(keep(Function::Sum, part, Type::Text)?);
-        }
-        let formula = Operator::Statistic(Statistic::Variance(variance));
-        Ok(Expr::call(formula, args, ty))
-    }
+/// `value`, or NULL where `other` is NULL.
+fn unless_null(other: &Expr, value: Expr) -> Expr {
+    let (has_other, ty) = (
+        Expr::test(Operator::IsNull, vec![other.clone()]).negated_if(true),
+        value.ty(),
+    );
+    Expr::call(
+        Operator::Case,
+        vec![has_other, value, Expr::Literal(Value::Null, ty)],
+        ty,
+    )
 }

@@ -130,41 +130,45 @@ impl Binder<'_> {
             .collect())
     }
 
-    /// Rows are ordered by their first fields that are not equal, and a NULL before those hides the order.
     pub(super) fn compare_rows(
         &mut self,
         symbol: &str,
         left: &Written,
         right: &Written,
     ) -> Result<Expr, SqlError> {
-        let comparison = operators::comparison(symbol)
-            .ok_or_else(|| SqlError::unsupported("a row as a value"))?;
-        let pairs = self.paired(left, right)?;
-        let each = |symbol: &str| {
-            let tests = pairs
-                .iter()
-                .map(|(left, right)| operators::compare(symbol, left.clone(), right.clone()));
-            tests.collect::<Result<Vec<_>, _>>()
-        };
-        let mut tests = each(symbol)?;
-        syntax::refuse([(tests.is_empty(), "an empty row")])?;
-        Ok(match comparison {
-            Comparison::Equal => Expr::test(Operator::And, tests),
-            Comparison::NotEqual => Expr::test(Operator::Or, tests),
-            _ => {
-                let last = tests.split_off(tests.len() - 1);
-                let undecided = |same| {
-                    Expr::test(
-                        Operator::IsDistinctFrom,
-                        vec![same, Expr::Literal(Value::Boolean(true), Type::Boolean)],
-                    )
-                };
-                let branches = each("=")?
-                    .into_iter()
-                    .zip(tests)
-                    .flat_map(|(same, test)| [undecided(same), test]);
-                Expr::test(Operator::Case, branches.chain(last).collect())
-            }
-        })
+        compare_fields(symbol, &self.paired(left, right)?)
     }
+}
+
+/// Rows are ordered by their first fields that are not equal, and a NULL before those hides the order.
+pub(super) fn compare_fields(symbol: &str, pairs: &[(Term, Term)]) -> Result<Expr, SqlError> {
+    let comparison =
+        operators::comparison(symbol).ok_or_else(|| SqlError::unsupported("a row as a value"))?;
+
+    let each = |symbol: &str| {
+        let tests = pairs
+            .iter()
+            .map(|(left, right)| operators::compare(symbol, left.clone(), right.clone()));
+        tests.collect::<Result<Vec<_>, _>>()
+    };
+    let mut tests = each(symbol)?;
+    syntax::refuse([(tests.is_empty(), "an empty row")])?;
+    Ok(match comparison {
+        Comparison::Equal => Expr::test(Operator::And, tests),
+        Comparison::NotEqual => Expr::test(Operator::Or, tests),
+        _ => {
+            let last = tests.split_off(tests.len() - 1);
+            let undecided = |same| {
+                Expr::test(
+                    Operator::IsDistinctFrom,
+                    vec![same, Expr::Literal(Value::Boolean(true), Type::Boolean)],
+                )
+            };
+            let branches = each("=")?
+                .into_iter()
+                .zip(tests)
+                .flat_map(|(same, test)| [undecided(same), test]);
+            Expr::test(Operator::Case, branches.chain(last).collect())
+        }
+    })
 }

@@ -39,9 +39,6 @@ impl Binder<'_> {
                 literals::literal(&typed.value.value)?.cast(&typed.data_type)
             }
             Written::Interval(interval) => self.interval(interval),
-            _ if let Some((count, ty)) = syntax::decimal_count(written) => self
-                .function(count, Some(super::aggregates::DECIMAL_COUNT))?
-                .cast(ty),
             Written::Cast {
                 kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
                 expr,

@@ -4,13 +4,13 @@
 use super::decimals::{as_decimal, result_type};
 use super::operators::equal;
 use super::overloads::{Unresolved, choose};
-use super::promotion;
 use super::signatures::{Build, SIGNATURES};
 use super::term::{Term, common_declaration, unify_results};
+use super::{json, promotion};
 use crate::expr::Zone;
 use crate::{
-    Arithmetic, Declared, Expr, MathFunction, Operator, SqlError, TextFunction, TimeFunction,
-    TimeUnit, Type, Value,
+    Arithmetic, Declared, Expr, JsonFunction, MathFunction, Operator, SqlError, TextFunction,
+    TimeFunction, TimeUnit, Type, Value,
 };
 
 type Built = Result<Expr, SqlError>;
@@ -21,7 +21,17 @@ pub(super) type Builder = fn(Vec<Expr>, Type) -> Built;
 type Variadic = fn(Vec<Term>) -> Built;
 
 /// The functions that take arguments of any types, and the fewest that each takes.
-pub(super) const VARIADIC: [(&str, usize, Variadic); 6] = [
+pub(super) const VARIADIC: [(&str, usize, Variadic); 10] = [
+    ("format", 1, |mut args| {
+        with_texts("format", TextFunction::Interpolate, args.remove(0), args)
+    }),
+    ("to_jsonb", 1, json::converted),
+    ("jsonb_build_array", 0, |args| {
+        json::built(JsonFunction::BuildArray, args)
+    }),
+    ("jsonb_build_object", 0, |args| {
+        json::built(JsonFunction::BuildObject, args)
+    }),
     ("coalesce", 1, |args| {
         choice(Operator::Coalesce, "COALESCE", args)
     }),
@@ -117,7 +127,10 @@ fn apply(operator: Operator, args: Vec<Expr>, returns: Type) -> Built {
     if matches!(
         operator,
         Operator::Text(
-            TextFunction::Matches { .. } | TextFunction::Extract | TextFunction::ReplaceMatches
+            TextFunction::Matches { .. }
+                | TextFunction::Extract
+                | TextFunction::MatchGroups
+                | TextFunction::ReplaceMatches
         ) | Operator::Time(_)
     ) && let Some(samples) = args.iter().map(sample).collect()
         && let Err(error) = Expr::Call(operator, samples, returns).eval_constant()
@@ -195,16 +208,21 @@ fn unpadded(value: Term) -> Result<Term, SqlError> {
 
 /// Unlike `||`, this skips NULLs, and writes a boolean as one letter.
 fn join(delimiter: Term, parts: Vec<Term>) -> Built {
-    if !delimiter.fits(Type::Text) {
-        return Err(missing("concat_ws", &[delimiter]));
+    with_texts("concat_ws", TextFunction::Join, delimiter, parts)
+}
+
+/// A function of a text, and of values of any types that it prints.
+fn with_texts(name: &str, function: TextFunction, first: Term, parts: Vec<Term>) -> Built {
+    if !first.fits(Type::Text) {
+        return Err(missing(name, &[first]));
     }
     let printed = |part: Term| match part.ty() {
         Some(Type::Real) => part.to(Type::Text),
         _ => part.settle(),
     };
-    let args = std::iter::once(delimiter.to(Type::Text)).chain(parts.into_iter().map(printed));
+    let args = std::iter::once(first.to(Type::Text)).chain(parts.into_iter().map(printed));
     apply(
-        Operator::Text(TextFunction::Join),
+        Operator::Text(function),
         args.collect::<Result<_, _>>()?,
         Type::Text,
     )
@@ -242,6 +260,11 @@ pub(super) fn with_default(
 ) -> Built {
     args.resize(count, text_literal(last));
     apply(Operator::Text(function), args, Type::Text)
+}
+
+pub(super) fn match_groups(mut args: Vec<Expr>, returns: Type) -> Built {
+    args.resize(3, text_literal(""));
+    apply(Operator::Text(TextFunction::MatchGroups), args, returns)
 }
 
 pub(super) fn trim(ends: &[TextFunction], mut args: Vec<Expr>) -> Built {

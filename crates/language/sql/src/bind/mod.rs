@@ -14,6 +14,7 @@ mod composites;
 mod decimals;
 mod forms;
 mod functions;
+mod json;
 mod literals;
 mod operators;
 mod overloads;
@@ -24,26 +25,20 @@ mod signatures;
 mod term;
 mod using;
 
-use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
+use sqlparser::ast;
 
 pub use accepted::{Accepted, accepted};
 pub use aggregates::AggregateCall;
-pub(crate) use aggregates::{FIRST_AGGREGATE, GREATEST, LEAST, without_aggregates};
-pub(crate) use calls::ONE_ROW;
-pub(crate) use composites::row_fields;
-pub(crate) use operators::equal;
-pub(crate) use query::{
-    bind_query, check_lists_of_view, has_grouping_sets, infer_parameters, returns_set,
-    without_grouping_sets,
-};
-pub(crate) use scope::{Named, Scope, referred_output};
+pub(crate) use aggregates::FIRST_AGGREGATE;
+use operators::equal;
+pub(crate) use query::{BoundView, Label, bind_query, bind_view, infer_parameters, returns_set};
+pub(crate) use scope::Named;
+use scope::{Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
 use term::Term;
-pub(crate) use term::unify_column;
-pub(crate) use using::{merged_column, shows_right};
+use using::{merged_column, shows_right};
 
-use crate::catalog::MAX_COLUMNS;
-use crate::{Expr, SortKey, SqlError, Type, Value, effort, syntax};
+use crate::{Expr, SqlError, Type, Value, effort};
 
 const MAX_DEPTH: usize = 100;
 
@@ -51,10 +46,10 @@ const MAX_DEPTH: usize = 100;
 const MAX_WORK: usize = 200_000;
 const TEXT_BYTES_PER_WORK: usize = 1024;
 
-/// The binder writes `now()` as this column, beyond any real one.
+/// In a view, the binder writes `now()` as this column, beyond any real one.
 pub(crate) const NOW: usize = FIRST_AGGREGATE - 1;
 
-/// Takes the expressions that a read has and a view does not, such as subqueries.
+/// Takes the expressions that depend on the query around them. A constant is bound without one.
 trait Extension {
     /// `None` leaves `written`, which is nested `depth` deep, to the binder.
     fn bind(&mut self, written: &ast::Expr, depth: usize) -> Result<Option<Term>, SqlError>;
@@ -93,8 +88,7 @@ pub(crate) fn check_size<'a>(all: impl IntoIterator<Item = &'a Expr>) -> Result<
 pub(crate) struct Binder<'a> {
     scope: &'a Scope,
     extension: Option<&'a mut dyn Extension>,
-    aggregates: Vec<AggregateCall>,
-    allows_now: bool,
+
     depth: usize,
     work: usize,
 }
@@ -104,18 +98,9 @@ impl<'a> Binder<'a> {
         Self {
             scope,
             extension: None,
-            aggregates: Vec::new(),
-            allows_now: false,
+
             depth: 0,
             work: 0,
-        }
-    }
-
-    /// A binder for the conditions of a view's join, the only place for `now()`.
-    pub fn with_now(scope: &'a Scope) -> Self {
-        Self {
-            allows_now: true,
-            ..Self::new(scope)
         }
     }
 
@@ -130,105 +115,13 @@ impl<'a> Binder<'a> {
     /// The value of an expression without columns, converted for storing in `place`.
     pub fn constant(written: &ast::Expr, ty: Type, place: &str) -> Result<Value, SqlError> {
         let term = Binder::new(&Scope::default()).term(written)?;
-        without_aggregates(term.assign(ty, place)?, place)?.eval_constant()
-    }
-
-    /// The distinct aggregates met so far: see [`FIRST_AGGREGATE`].
-    pub fn aggregates(&self) -> &[AggregateCall] {
-        &self.aggregates
-    }
-
-    /// Notes an aggregate, and returns the column that stands for it.
-    fn aggregate(&mut self, mut call: AggregateCall) -> Result<Expr, SqlError> {
-        call.argument = (call.argument)
-            .map(|argument| without_aggregates(argument, "an aggregate's argument"))
-            .transpose()?;
-        let ty = call.ty;
-        let index = crate::position_or_push(&mut self.aggregates, call);
-        Ok(Expr::Column(FIRST_AGGREGATE + index, ty))
+        term.assign(ty, place)?.eval_constant()
     }
 
     pub fn scalar(&mut self, written: &ast::Expr) -> Result<Expr, SqlError> {
         let expr = self.term(written)?.settle()?;
         expr.check_constants()?;
         Ok(expr)
-    }
-
-    pub fn having(&mut self, select: &ast::Select) -> Result<Option<Expr>, SqlError> {
-        let having = select.having.as_ref();
-        having
-            .map(|having| self.condition(having, "HAVING"))
-            .transpose()
-    }
-
-    /// A boolean, which may use aggregates.
-    fn condition(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
-        let expr = self.term(written)?.condition(clause)?;
-        expr.check_constants()?;
-        Ok(expr)
-    }
-
-    /// A boolean of a single row.
-    pub fn predicate(&mut self, written: &ast::Expr, clause: &str) -> Result<Expr, SqlError> {
-        without_aggregates(self.condition(written, clause)?, clause)
-    }
-
-    pub fn select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Named>, SqlError> {
-        let mut outputs = Vec::new();
-        for item in items {
-            let is_plain =
-                |options: &ast::WildcardAdditionalOptions| options.to_string().is_empty();
-            let added = match item {
-                SelectItem::UnnamedExpr(expr) => {
-                    vec![Named::settled(syntax::output_name(expr), self.term(expr)?)?]
-                }
-                SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
-                    vec![Named::settled(syntax::name(alias), self.term(expr)?)?]
-                }
-                SelectItem::Wildcard(options) if is_plain(options) => self.scope.columns.clone(),
-                SelectItem::QualifiedWildcard(
-                    SelectItemQualifiedWildcardKind::ObjectName(name),
-                    options,
-                ) if is_plain(options) => {
-                    self.scope.relation(&syntax::relation_name(name)?)?.to_vec()
-                }
-                other => return Err(SqlError::unsupported(other)),
-            };
-            added.iter().try_for_each(|it| it.expr.check_constants())?;
-            added
-                .iter()
-                .try_for_each(|output| self.admit(&output.expr))?;
-            outputs.extend(added);
-            if outputs.len() > MAX_COLUMNS {
-                return Err(SqlError::too_complex());
-            }
-        }
-        Ok(outputs)
-    }
-
-    /// What the query's ORDER BY sorts by, where its select list is `items`.
-    pub fn sort_terms(
-        &mut self,
-        query: &ast::Query,
-        items: &[Named],
-    ) -> Result<Vec<SortKey>, SqlError> {
-        let terms = syntax::order_by(query)?.iter().map(|term| {
-            syntax::sort_key(term, self.output_or_scalar(&term.expr, items, "ORDER BY")?)
-        });
-        terms.collect()
-    }
-
-    /// A term of `clause`, which may be the name or the number of one of the `items`.
-    pub fn output_or_scalar(
-        &mut self,
-        term: &ast::Expr,
-        items: &[Named],
-        clause: &str,
-    ) -> Result<Expr, SqlError> {
-        match referred_output(term, items, clause)? {
-            Some(output) => Ok(output.clone()),
-            None => self.scalar(term),
-        }
     }
 
     fn term(&mut self, written: &ast::Expr) -> Result<Term, SqlError> {

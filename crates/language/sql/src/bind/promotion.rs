@@ -45,7 +45,7 @@ pub(super) fn arguments(name: &str, args: Vec<Term>) -> Result<(Vec<Term>, bool)
 }
 
 /// A CHAR as a TEXT that is printed the same.
-fn with_padding(term: Term) -> Result<Expr, SqlError> {
+pub(super) fn with_padding(term: Term) -> Result<Expr, SqlError> {
     let args = vec![term.settle()?, Expr::Literal("".into(), Type::Text)];
     Ok(Expr::call(
         Operator::Text(TextFunction::Concat),

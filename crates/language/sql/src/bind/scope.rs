@@ -65,6 +65,8 @@ pub(crate) struct Scope {
     relations: Vec<(String, Vec<Named>)>,
     /// What a bare name can mean, in the order of `*`. USING merges two columns into one here.
     pub columns: Vec<Named>,
+    /// What a bare name means if no column has it. The alias of a function with one column is that column.
+    pub synonyms: Vec<Named>,
     /// Rises whenever a column is named, so it shows whether an expression has named any.
     pub references: Cell<usize>,
 }
@@ -92,6 +94,7 @@ impl Scope {
         Ok(Self {
             relations: vec![(name, columns.clone())],
             columns,
+            synonyms: Vec::new(),
             references: Cell::default(),
         })
     }
@@ -110,6 +113,7 @@ impl Scope {
         }
         self.relations.extend(right.relations);
         self.columns.extend(right.columns);
+        self.synonyms.extend(right.synonyms);
         Ok(())
     }
 
@@ -161,6 +165,18 @@ impl Scope {
             )
         })?;
         Ok(columns)
+    }
+
+    /// What each name stands for.
+    pub fn values_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let qualified = self.relations.iter_mut().flat_map(|(_, columns)| columns);
+        qualified.chain(&mut self.columns).map(|it| &mut it.expr)
+    }
+
+    /// Each column of a relation, after that relation's name.
+    pub fn qualified(&self) -> impl Iterator<Item = (&str, &Named)> {
+        (self.relations.iter())
+            .flat_map(|(name, columns)| columns.iter().map(|it| (name.as_str(), it)))
     }
 
     /// The qualified name of the column with this index, for an error.

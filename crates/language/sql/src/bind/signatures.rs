@@ -7,12 +7,13 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use super::functions::{self, Builder};
+use super::json::{self, TEXTS};
 use crate::Type::{
     BigInt, Boolean, Date, Double, Int, Interval, Numeric, SmallInt, Text, Timestamp, TimestampTz,
 };
 use crate::{
-    Arithmetic, ArrayFunction, Comparison, Element, MathFunction, Operator, TextFunction,
-    TimeFunction, Type,
+    Arithmetic, ArrayFunction, Comparison, Element, JsonFunction, MathFunction, Operator,
+    TextFunction, TimeFunction, Type,
 };
 
 pub(super) const COMPARISONS: [(&str, Comparison); 6] = [
@@ -105,6 +106,48 @@ impl Signatures {
             self.add("->>", &[Type::Jsonb, key], Text, member);
             self.add("-> ->>", &[Text, key], Text, Build::Refused);
         }
+        let (call, document) = (
+            |function| Build::Call(Operator::Json(function)),
+            Type::Jsonb,
+        );
+        self.add("@>", &[document; 2], Boolean, call(JsonFunction::Contains));
+        self.add(
+            "<@",
+            &[document; 2],
+            Boolean,
+            Build::With(json::is_contained),
+        );
+        for ty in Element::ALL.map(Type::Array) {
+            self.add("@> <@", &[ty; 2], Boolean, Build::Refused);
+        }
+        self.add("?", &[document, Text], Boolean, Build::With(json::has_key));
+        self.add(
+            "?|",
+            &[document, TEXTS],
+            Boolean,
+            call(JsonFunction::HasAny),
+        );
+        self.add(
+            "?&",
+            &[document, TEXTS],
+            Boolean,
+            call(JsonFunction::HasAll),
+        );
+        self.add("#>", &[document, TEXTS], document, call(JsonFunction::Path));
+        self.add("#>>", &[document, TEXTS], Text, call(JsonFunction::Path));
+        self.add("#> #>>", &[Text, TEXTS], Text, Build::Refused);
+        self.add(
+            "jsonb_typeof",
+            &[document],
+            Text,
+            call(JsonFunction::TypeOf),
+        );
+        self.add(
+            "jsonb_array_length",
+            &[document],
+            Int,
+            Build::With(json::array_length),
+        );
     }
 
     fn arithmetic(&mut self) {
@@ -210,6 +253,7 @@ impl Signatures {
             ("upper", Upper),
             ("initcap", InitCap),
             ("reverse", Reverse),
+            ("md5", Md5),
             ("quote_ident", QuoteIdentifier),
             ("quote_literal", QuoteLiteral),
         ];
@@ -311,6 +355,14 @@ impl Signatures {
             Build::With(|args, _| functions::negated("~*", args)),
         );
         self.add("substring", &both, Text, text(Extract));
+        for takes in [&both[..], &[Text; 3]] {
+            self.add(
+                "regexp_match",
+                takes,
+                TEXTS,
+                Build::With(functions::match_groups),
+            );
+        }
         self.add("substring", &[Text; 3], Text, Build::Refused);
         for takes in [&[Text; 3][..], &[Text; 4]] {
             self.add(

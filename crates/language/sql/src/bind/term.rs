@@ -209,17 +209,3 @@ pub(super) fn common_declaration(terms: &[Term]) -> Declared {
         false => first.passed_on(),
     }
 }
-
-/// As [`unify_results`], for outputs that have been settled. Each comes with whether it was written
-/// without a type.
-pub(crate) fn unify_column(
-    outputs: impl Iterator<Item = (Term, bool)>,
-    construct: &str,
-) -> Result<(Vec<Expr>, Declared), SqlError> {
-    let terms = Vec::from_iter(outputs.map(|output| match output {
-        (Term::Typed(Expr::Literal(value, _), _), true) => Term::from(value),
-        (term, _) => term,
-    }));
-    let declared = common_declaration(&terms);
-    Ok((unify_results(terms, construct)?.0, declared))
-}

@@ -16,7 +16,7 @@ use super::rename::check_is_settled;
 use super::stream_text::StreamText;
 use super::{Catalog, MAX_COLUMNS, PlainText, PlainViews, Replace};
 use crate::definition::ColumnChange;
-use crate::lower::quoted;
+use crate::syntax::quoted;
 use crate::{Past, PlainView, Replacement, SqlError, Stream, View, syntax};
 
 /// Alters the stream `old`, and returns the id of the replacement that this needs, if any. An error may

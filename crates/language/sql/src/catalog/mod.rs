@@ -23,9 +23,9 @@ pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
 use self::replace::Replace;
-use crate::compile::{Bound, Written, compile};
+use crate::compile::{Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
-use crate::lower::{self, lower};
+use crate::lower::lower;
 use crate::tokens::{self, Source};
 use crate::{
     Catalog, Column, Defined, Explained, Lowered, PlainView, SqlError, Stream, View, ViewOptions,
@@ -38,12 +38,27 @@ pub(crate) const MAX_COLUMNS: usize = 1600;
 /// Binds a view's text again.
 pub trait Rebind: Sized {
     /// Its clauses before any join is planned, with `now()` at this many microseconds after 1970.
-    fn as_written(&self, now: i64) -> Result<Written, SqlError>;
+    /// This build must have compiled it, in `catalog`.
+    fn as_written(&self, catalog: &Catalog, now: i64) -> Result<Written, SqlError>;
 }
 
 impl Rebind for View {
-    fn as_written(&self, now: i64) -> Result<Written, SqlError> {
-        self.bound()?.written_at(now)
+    fn as_written(&self, catalog: &Catalog, now: i64) -> Result<Written, SqlError> {
+        let owner = catalog
+            .views()
+            .find(|it| it.inner_views().contains(&self.name));
+        let owner = owner.map_or(self, |it| it);
+        let family = lower(
+            catalog,
+            &owner.name,
+            &view_definition(&owner.sql)?.query,
+            false,
+        )?;
+        let inner = family
+            .inner
+            .into_iter()
+            .find(|(view, _)| view.name == self.name);
+        inner.map_or(family.own, |(_, bound)| bound).written_at(now)
     }
 }
 
@@ -68,14 +83,6 @@ pub trait Define: Sized {
     /// The view that EXPLAIN should describe: the one named, the one that a query reads, or else
     /// the query compiled as a view that does not exist, with id 0. Its inner views come with it.
     fn explained(&self, subject: &Explained) -> Result<(Arc<View>, Vec<Arc<View>>), SqlError>;
-
-    /// Compiles a view that gets no place in the catalog, and reads only `source`.
-    fn unlisted_view(
-        &self,
-        id_and_name: (u64, &str),
-        source: &View,
-        query: &str,
-    ) -> Result<Arc<View>, SqlError>;
 }
 
 impl Define for Catalog {
@@ -115,39 +122,17 @@ impl Define for Catalog {
                 {
                     return Ok(with_inner(self, view));
                 }
-                let (mut grown, mut compiled) = (self.clone(), ast::Query::clone(query));
-                let lowered = lower(
-                    &mut grown,
-                    "query",
-                    ViewOptions::default(),
-                    &mut compiled,
-                    false,
-                )?;
-                let view = Arc::new(View {
-                    name: "query".into(),
-                    sql: query.to_string(),
-                    lowered,
-                    ..compile(&grown, &compiled)?
-                });
-                Ok(with_inner(&grown, &view))
+                let mut grown = self.clone();
+                let view = grown.compile_view("query", query, ViewOptions::default(), false)?;
+                Ok(with_inner(
+                    &grown,
+                    &Arc::new(View {
+                        sql: query.to_string(),
+                        ..view
+                    }),
+                ))
             }
         }
-    }
-
-    fn unlisted_view(
-        &self,
-        (id, name): (u64, &str),
-        source: &View,
-        query: &str,
-    ) -> Result<Arc<View>, SqlError> {
-        let mut catalog = Self::before(id, [&Arc::new(source.as_stream())]);
-        catalog.seed = Some(self.seed());
-        let name = crate::quote_identifier(name);
-        let defined = catalog.apply(&format!("CREATE MATERIALIZED VIEW {name} AS {query}"))?;
-        (defined
-            .view
-            .filter(|view| view.id == id && view.sources() == [source.id].into()))
-        .ok_or_else(|| SqlError::unsupported("a query that needs other views"))
     }
 }
 
@@ -166,23 +151,14 @@ pub(crate) trait Steps: Sized {
         is_new: bool,
     ) -> Result<Defined, SqlError>;
 
-    /// Adds a view whose query needs no more lowering.
-    fn add_view(
-        &mut self,
-        definition: ViewDefinition,
-        sql: String,
-        lowered: Option<Lowered>,
-        options: ViewOptions,
-    ) -> Result<Arc<View>, SqlError>;
-
-    /// Adds the inner view that `sql` defines. It is there already if its view is being replaced, or
-    /// if a catalog is rebuilt from the definitions of all its views.
-    fn add_inner_view(
+    /// Adds the inner views of a view, and returns that view, which has no id or text yet.
+    fn compile_view(
         &mut self,
         name: &str,
-        sql: String,
+        query: &ast::Query,
         options: ViewOptions,
-    ) -> Result<Arc<View>, SqlError>;
+        is_new: bool,
+    ) -> Result<View, SqlError>;
 
     fn create_stream(
         &mut self,
@@ -286,7 +262,7 @@ impl Steps for Catalog {
 
     fn create_view(
         &mut self,
-        mut view: ViewDefinition,
+        view: ViewDefinition,
         sql: String,
         is_new: bool,
     ) -> Result<Defined, SqlError> {
@@ -298,46 +274,50 @@ impl Steps for Catalog {
         };
         if self.is_free(&view.name, view.if_not_exists)? {
             let mut grown = self.clone();
-            let lowered = lower(&mut grown, &view.name, options, &mut view.query, is_new)?;
-            defined.view = Some(grown.add_view(view, sql, lowered, options)?);
-            *self = grown;
+            let mut compiled = grown.compile_view(&view.name, &view.query, options, is_new)?;
+            name_columns(&mut compiled.columns, view.column_names)?;
+            let view = Arc::new(View {
+                id: grown.last_id + 1,
+                sql,
+                ..compiled
+            });
+            add_view(&mut grown, &view, options);
+            (*self, defined.view) = (grown, Some(view));
         }
         Ok(defined)
     }
 
-    fn add_view(
-        &mut self,
-        definition: ViewDefinition,
-        sql: String,
-        lowered: Option<Lowered>,
-        options: ViewOptions,
-    ) -> Result<Arc<View>, SqlError> {
-        let mut view = View {
-            id: self.last_id + 1,
-            name: definition.name,
-            sql,
-            lowered,
-            ..compile(self, &definition.query)?
-        };
-        name_columns(&mut view.columns, definition.column_names)?;
-        let view = Arc::new(view);
-        self.views.insert(view.name.clone(), view.clone());
-        self.options.insert(view.id, options);
-        self.last_id = view.id;
-        Ok(view)
-    }
-
-    fn add_inner_view(
+    fn compile_view(
         &mut self,
         name: &str,
-        sql: String,
+        query: &ast::Query,
         options: ViewOptions,
-    ) -> Result<Arc<View>, SqlError> {
-        if let Some(view) = self.view(name).filter(|view| view.sql == sql) {
-            return Ok(view.clone());
+        is_new: bool,
+    ) -> Result<View, SqlError> {
+        let (family, mut inner_views) = (lower(self, name, query, is_new)?, Vec::new());
+        for (view, _) in &family.inner {
+            self.is_free(&view.name, false)?;
+            // Errors are passed on, so that the outer view's policy decides about them.
+            add_view(
+                self,
+                view,
+                ViewOptions {
+                    on_error: crate::OnError::Fail,
+                    ..options
+                },
+            );
+            inner_views.push(view.name.clone());
         }
-        self.is_free(name, false)?;
-        self.add_view(view_definition(&sql)?, sql, None, options)
+        let plain_views = family.plain_views;
+        let is_alone = inner_views.is_empty() && plain_views.is_empty();
+        Ok(View {
+            name: name.into(),
+            lowered: (!is_alone).then_some(Lowered {
+                inner_views,
+                plain_views,
+            }),
+            ..compile(family.own, self.seed())?
+        })
     }
 
     fn create_stream(
@@ -494,26 +474,8 @@ fn check_columns(columns: &[Column]) -> Result<(), SqlError> {
         })
 }
 
-/// A view's text.
-pub(crate) trait Text: Sized {
-    /// Binds its text again, as this build reads it.
-    fn bound(&self) -> Result<Bound, SqlError>;
-
-    /// Its statement, with the query that was compiled.
-    fn definition(&self) -> Result<ViewDefinition, SqlError>;
-}
-
-impl Text for View {
-    fn bound(&self) -> Result<Bound, SqlError> {
-        let catalog = Catalog::before(self.id, self.streams());
-        Bound::new(&catalog, &self.definition()?.query)
-    }
-
-    fn definition(&self) -> Result<ViewDefinition, SqlError> {
-        let mut definition = view_definition(&self.sql)?;
-        if let Some(lowered) = &self.lowered {
-            *definition.query = lower::parse(&lowered.query)?;
-        }
-        Ok(definition)
-    }
+fn add_view(catalog: &mut Catalog, view: &Arc<View>, options: ViewOptions) {
+    catalog.views.insert(view.name.clone(), view.clone());
+    catalog.options.insert(view.id, options);
+    catalog.last_id = view.id;
 }

@@ -10,7 +10,7 @@ use std::ops::ControlFlow;
 use sqlparser::ast::{self, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut};
 
 use super::{Catalog, PlainText, view_definition};
-use crate::lower::{parse, printed, quoted};
+use crate::syntax::quoted;
 use crate::{PlainView, SqlError, View, quote_identifier, syntax, time_windows, walk};
 
 /// For each column that a relation had, its name and what now stands for it, if anything.
@@ -38,10 +38,9 @@ pub(super) fn reads(catalog: &Catalog, view: &View, name: &str) -> bool {
         .pending_views()
         .filter(|it| view.inner_views().contains(&it.name));
     let inner = catalog.inner_views(view).chain(pending).map(|it| &**it);
-    inner
-        .chain([view])
-        .flat_map(View::streams)
-        .any(|it| it.name == name)
+    let mut streams = inner.chain([view]).flat_map(View::streams);
+    streams.any(|it| it.name == name)
+        || (catalog.plain_view(name)).is_some_and(|it| view.plain_views().contains(&it.id))
 }
 
 /// The statement of `view` under `name`, after `edit` has said whether it changed the query.
@@ -103,6 +102,16 @@ pub(super) fn plain_text(
         "CREATE VIEW {} ({columns}) AS {query}",
         quote_identifier(name)
     ))
+}
+
+/// The text of a query, provided that it parses to the same query again.
+fn printed(query: &ast::Query) -> Result<String, SqlError> {
+    let text = query.to_string();
+    match crate::tokens::query(&text) {
+        Ok(again) if again == *query => Ok(text),
+        Err(error) if error.code == SqlError::too_complex().code => Err(error),
+        _ => Err(SqlError::unsupported(format_args!("the query {text}"))),
+    }
 }
 
 struct Rewriting<'a> {
@@ -222,13 +231,15 @@ impl VisitorMut for Rewriting<'_> {
                 let items = pin
                     .iter()
                     .filter_map(|(name, now)| Some(item(now.as_ref()?, name)));
-                let items = Vec::from_iter(items.map(|it| it.to_string())).join(", ");
-                let pinned = parse(&format!(
-                    "SELECT 1 FROM (SELECT {items} FROM {name}) {alias}"
-                ));
-                let pinned =
-                    pinned.and_then(|it| Ok(syntax::select(&it)?.from[0].relation.clone()));
-                *factor = pinned.unwrap_or_else(|error| crate::abandon(error));
+                let mut select =
+                    syntax::select_from(name.clone()).unwrap_or_else(|error| crate::abandon(error));
+                select.projection = items.collect();
+                *factor = TableFactor::Derived {
+                    lateral: false,
+                    subquery: Box::new(syntax::query_of(SetExpr::Select(select))),
+                    alias: Some(alias.clone()),
+                    sample: None,
+                };
             }
         }
         ControlFlow::Continue(())

@@ -127,11 +127,9 @@ impl Replace for Catalog {
                 let columns = (self.columns_of(&new.name), &new.columns[..]);
                 keeps_meaning(&new.name, columns, &dependent.name, &query)?;
             }
-            // The ids are not enough, since another plain view may lead to the one that was renamed.
-            let written_out = |view: &View| view.lowered.as_ref().map(|it| it.query.clone());
-            let reads_another = !dependent.plain_views().is_empty()
-                && written_out(&view) != written_out(&dependent);
-            if reads_another || view.plain_views() != dependent.plain_views() {
+            if BTreeSet::from_iter(view.plain_views())
+                != BTreeSet::from_iter(dependent.plain_views())
+            {
                 let message = format!(
                     "cannot replace view {name}: view {} reads it, and a view that has been renamed",
                     view.name

@@ -6,7 +6,7 @@ use sqlparser::ast::{self, SqlOption, TableConstraint};
 use sqlparser::keywords::Keyword;
 
 use super::{Catalog, Define};
-use crate::lower::quoted;
+use crate::syntax::quoted;
 use crate::{SqlError, Stream, quote_identifier, syntax, tokens};
 
 pub(super) struct StreamText {

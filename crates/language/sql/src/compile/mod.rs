@@ -1,41 +1,38 @@
-//! Compiles a SELECT into a [`View`].
+//! Compiles a [lowered](crate::lower) SELECT into a [`View`].
 //!
-//! `from` lists the streams and predicates, and `written` binds the other clauses. Then `predicates`
-//! finds the join, `variables` decides what each record must carry, and `ranges` takes the conditions
-//! on `now()`. This module puts the view together.
+//! `storable` gives its keys and aggregates types that can be stored. Then `predicates` finds the join,
+//! `variables` decides what each record must carry, and `ranges` takes the conditions on `now()`. This
+//! module puts the view together.
 
-mod from;
+mod group;
 mod predicates;
 mod ranges;
-mod ranked;
+mod sources;
 mod storable;
-mod union;
+
 mod variables;
 mod written;
 
 use skewproof_hash::Seed;
-use sqlparser::ast;
 
 use crate::bind::{AggregateCall, Named};
-use crate::grouping::Group;
-use crate::{Aggregate, Argument, Catalog, Function, SqlError, View, position_or_push};
-use from::{Reads, Sources};
+use crate::{
+    Aggregate, Argument, Expr, Function, Operator, SqlError, Type, View, position_or_push,
+};
+use group::Group;
 use predicates::Predicates;
-pub(crate) use ranked::{RankBound, rank_call};
+pub(crate) use ranges::{is_range, reads_now, time_of_step};
+use sources::Reads;
+pub(crate) use sources::{Source, Sources};
 pub(crate) use storable::at_fixed_scale;
-pub(crate) use union::is_derived_operand;
 use variables::Variables;
 pub(crate) use written::Bound;
 pub use written::Written;
 
 const MAX_VARIABLES: usize = 64;
 
-/// The view of `query`, with no id, name or text yet.
-pub(crate) fn compile(catalog: &Catalog, query: &ast::Query) -> Result<View, SqlError> {
-    compile_bound(Bound::new(catalog, query)?, catalog.seed())
-}
-
-fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
+/// The view of a SELECT, with no id, name or text yet.
+pub(crate) fn compile(bound: Bound, seed: Seed) -> Result<View, SqlError> {
     let Bound {
         ref sources,
         predicates,
@@ -62,7 +59,7 @@ fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
         grouped_by,
         keys: keys.len(),
     };
-    for row in ranked::rows_to_spread(sources, &aggregates) {
+    for row in rows_to_spread(sources, &aggregates) {
         variables.key(&row);
     }
     let mut distinct_keys = Vec::new();
@@ -83,10 +80,7 @@ fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
     let mut aggregates: Vec<_> = aggregates.collect();
     aggregates.extend(variables.failure_carriers());
     keys.extend(distinct_keys);
-    let conditions = conditions
-        .iter()
-        .map(|condition| variables.across(condition))
-        .collect();
+    let conditions = conditions.iter().map(|it| variables.across(it)).collect();
     // Naming thousands of variables would take minutes, so they are counted first.
     check_width(variables.count() + timed.len())?;
     let (variables, aliases) = variables.finish(filters);
@@ -96,6 +90,7 @@ fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
         name: String::new(),
         sql: String::new(),
         lowered: None,
+        ordering: None,
         variables,
         aliases,
         conditions,
@@ -117,6 +112,23 @@ fn compile_bound(bound: Bound, seed: Seed) -> Result<View, SqlError> {
         ranges::add(&mut view, sources, predicate)?;
     }
     Ok(view)
+}
+
+/// The packed rows whose minimum is kept although they can leave. Routers cannot combine such rows, so
+/// each is made a variable, by which a plan can spread a hot group.
+fn rows_to_spread<'a>(
+    sources: &'a Sources,
+    aggregates: &'a [AggregateCall],
+) -> impl Iterator<Item = Expr> {
+    let is_signed = matches!(&sources.0[..], [only] if only.stream.is_signed);
+    let minima = (aggregates.iter()).filter(move |call| is_signed && !call.distinct);
+    let is_pack = |node: &Expr| matches!(node, Expr::Call(Operator::Pack, ..));
+    let rows = minima.filter_map(|call| call.argument.as_ref());
+    let rows = rows.filter(move |row| row.nodes().any(is_pack));
+    rows.filter(|row| sources.read_by(row) != Reads::Nothing)
+        .take(1)
+        // A row that fails must fail its group, as any aggregate's argument does, and not the view.
+        .map(|row| Expr::call(Operator::Try, vec![row.clone()], Type::Text))
 }
 
 fn check_width(variables: usize) -> Result<(), SqlError> {

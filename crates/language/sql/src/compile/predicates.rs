@@ -1,6 +1,6 @@
 //! Sorts a query's predicates into filters of one source, equalities that join, and the rest.
 
-use super::from::{Reads, Sources};
+use super::sources::{Reads, Sources};
 use crate::expr::is_lossless;
 use crate::{Comparison, Expr, Operator, Type, Value, position_or_push, sort_key};
 

@@ -1,6 +1,6 @@
-//! Recognises the one use of `now()` that a view may make: a lower bound on a record's time.
+//! Recognises the one use of `now()` that the engine keeps: a lower bound on a record's time.
 
-use super::from::{Reads, Sources};
+use super::sources::{Reads, Sources};
 use crate::bind::NOW;
 use crate::expr::A_MONDAY;
 use crate::{
@@ -11,35 +11,71 @@ use crate::{
 /// About 3,000 years. Sums of a few such lengths cannot overflow.
 const MAX_MICROS: i64 = 100_000_000_000_000_000;
 
-pub(super) fn reads_now(predicate: &Expr) -> bool {
+pub(crate) fn reads_now(predicate: &Expr) -> bool {
     predicate.columns().contains(&NOW)
+}
+
+/// A lower bound on a time, in the terms of [`RecentRange`].
+struct LowerBound {
+    rounded: Expr,
+    step: i64,
+    origin: i64,
+    shift: i64,
+}
+
+impl LowerBound {
+    fn of(predicate: &Expr) -> Option<Self> {
+        let (time, bound, is_strict) = sides(predicate)?;
+        let (step, origin, shift) = steps(bound)?;
+        let (mut rounded, shift) = (
+            time.clone().cast(Type::Timestamp),
+            shift + i64::from(is_strict),
+        );
+        if step > 1 {
+            let args = vec![
+                Expr::Literal(Value::Interval(Interval::of_micros(step)), Type::Interval),
+                rounded,
+                Expr::Literal(Value::Timestamp((origin + shift) % step), Type::Timestamp),
+            ];
+            rounded = Expr::call(Operator::Time(TimeFunction::Bin), args, Type::Timestamp);
+        }
+        Some(Self {
+            rounded,
+            step,
+            origin,
+            shift,
+        })
+    }
+}
+
+/// If `predicate` is a lower bound, its time, rounded down as far as that cannot change its truth.
+pub(crate) fn time_of_step(predicate: &Expr) -> Option<Expr> {
+    Some(LowerBound::of(predicate)?.rounded)
+}
+
+/// Whether `predicate` is a lower bound on the time of one source.
+pub(crate) fn is_range(sources: &Sources, predicate: &Expr) -> bool {
+    time_of_step(predicate).is_some_and(|time| matches!(sources.read_by(&time), Reads::One(_)))
 }
 
 /// Gives `view` the range that `predicate` states, and the variable that goes with it.
 pub(super) fn add(view: &mut View, sources: &Sources, predicate: &Expr) -> Result<(), SqlError> {
-    let misused = || {
-        SqlError::new(
-            "0A000",
-            "now() can only keep a recent range of one stream, as in: \
-             WHERE at > now() - INTERVAL '1 hour', or at less cost: \
-             WHERE at >= date_bin('5 minutes', now(), TIMESTAMP '2000-01-01') - INTERVAL '1 hour'",
-        )
-    };
-    let (time, bound, is_strict) = sides(predicate).ok_or_else(misused)?;
-    let (Reads::One(alias), Some((step, origin, shift))) = (sources.read_by(time), steps(bound))
-    else {
-        return Err(misused());
-    };
-    let (variable, shift) = (view.variables.len(), shift + i64::from(is_strict));
-    let mut rounded = sources.0[alias].localize(time).cast(Type::Timestamp);
-    if step > 1 {
-        let args = vec![
-            Expr::Literal(Value::Interval(Interval::of_micros(step)), Type::Interval),
+    let bound = LowerBound::of(predicate).map(|it| (sources.read_by(&it.rounded), it));
+    let Some((
+        Reads::One(alias),
+        LowerBound {
             rounded,
-            Expr::Literal(Value::Timestamp((origin + shift) % step), Type::Timestamp),
-        ];
-        rounded = Expr::call(Operator::Time(TimeFunction::Bin), args, Type::Timestamp);
-    }
+            step,
+            origin,
+            shift,
+        },
+    )) = bound
+    else {
+        return Err(SqlError::internal(
+            "a condition on now() has not been lowered",
+        ));
+    };
+    let (variable, rounded) = (view.variables.len(), sources.0[alias].localize(&rounded));
     let name = super::unique(format!("step({})", sources.0[alias].name), |name| {
         view.variables.iter().any(|variable| variable.name == name)
     });

@@ -15,7 +15,7 @@
 
 use std::ops::RangeInclusive;
 
-use super::from::Sources;
+use super::sources::Sources;
 use crate::bind::{AggregateCall, FIRST_AGGREGATE};
 use crate::{
     Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, TimeFunction,
@@ -169,8 +169,17 @@ impl Storable {
                 ..call.clone()
             }),
             Function::Min | Function::Max | Function::Latest | Function::Percentile(_) => {
-                from_ordered_text(self.keep(call.function, ordered_text(argument)), call.ty)
+                let argument = Some(ordered_text(argument));
+                from_ordered_text(
+                    self.push(AggregateCall {
+                        argument,
+                        ty: Type::Text,
+                        ..*call
+                    }),
+                    call.ty,
+                )
             }
+            Function::OfValues(_) => self.push(call.clone()),
             Function::Sum => self.sum(argument).0,
             Function::Avg => {
                 let (sum, part) = self.sum(argument);

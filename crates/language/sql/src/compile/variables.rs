@@ -3,8 +3,8 @@
 //! A variable is made only when something asks for it. Each is as much of an expression as one
 //! source can compute alone, since records that agree on their variables are combined before they are sent.
 
-use super::from::{Reads, Sources};
 use super::predicates::{Class, Member, unwidened};
+use super::sources::{Reads, Sources};
 use crate::{
     Aggregate, Alias, Argument, Expr, Function, MathFunction, Operator, Type, Variable,
     VariableInfo, position_or_push,

@@ -5,15 +5,11 @@
 
 use std::sync::Arc;
 
-use sqlparser::ast;
-
-use super::from::{Join, Sources};
-use super::ranges;
-use super::ranked::{RankBound, Ranked};
+use super::group::Group;
+use super::sources::Sources;
 use super::storable::Storable;
-use crate::bind::{AggregateCall, Binder, NOW, Named};
-use crate::grouping::{Group, grouping};
-use crate::{Catalog, Column, Expr, Shape, SqlError, Stream, Type, Value, syntax};
+use crate::bind::{AggregateCall, NOW, Named};
+use crate::{Expr, Shape, SqlError, Stream, Value};
 
 /// A view's clauses. The *wide row* is the columns of each of `streams`, end to end.
 #[derive(Clone, Debug)]
@@ -35,111 +31,41 @@ pub struct Written {
 }
 
 /// A SELECT whose expressions are all over the wide row.
+#[derive(Clone)]
 pub(crate) struct Bound {
-    pub(super) sources: Sources,
-    pub(super) predicates: Vec<Expr>,
+    pub sources: Sources,
+    pub predicates: Vec<Expr>,
     /// The predicates that read `now()`.
-    pub(super) timed: Vec<Expr>,
-    pub(super) grouped_by: Vec<Expr>,
-    pub(super) aggregates: Vec<AggregateCall>,
-    pub(super) having: Option<Expr>,
-    pub(super) items: Vec<Named>,
-    pub(super) shape: Shape,
+    pub timed: Vec<Expr>,
+    pub grouped_by: Vec<Expr>,
+    pub aggregates: Vec<AggregateCall>,
+    pub having: Option<Expr>,
+    pub items: Vec<Named>,
+    pub shape: Shape,
 }
 
 impl Bound {
-    pub fn new(catalog: &Catalog, query: &ast::Query) -> Result<Self, SqlError> {
-        if !syntax::is_limited(query) && syntax::is_set_operation(&query.body) {
-            return Self::new(catalog, &syntax::select_all(query.clone())?);
-        }
-        if let ast::SetExpr::Select(select) = &*query.body
-            && let Some(qualify) = &select.qualify
+    /// The same SELECT, with keys and aggregates that the engine can store.
+    pub fn storable(mut self) -> Self {
+        let state = Storable::new(
+            &self.sources,
+            self.shape,
+            &self.grouped_by,
+            &self.aggregates,
+        );
+        for expr in self
+            .items
+            .iter_mut()
+            .map(|item| &mut item.expr)
+            .chain(&mut self.having)
         {
-            return Self::ranked(catalog, query, select, &RankBound::of(qualify)?);
+            *expr = state.rewrite(expr);
         }
-        let select = syntax::select(query)?;
-        syntax::refuse([(
-            syntax::is_limited(query),
-            "LIMIT, OFFSET or FETCH in a view",
-        )])?;
-        let mut join = Join::new(catalog);
-        let scope = join.add(select)?;
-        let mut binder = Binder::new(&scope);
-        let items = binder.select_list(&select.projection)?;
-        let having = binder.having(select)?;
-        // A view has no order, but ORDER BY must be valid, and an aggregate in it makes a total.
-        let needed = binder.aggregates().len();
-        let order = binder.sort_terms(query, &items)?;
-        let (shape, keys) = grouping(select, &scope, &mut binder, &items)?;
-        let group = Group {
-            column_name: &|index| join.sources.column_name(index),
-            grouped_by: keys.iter().cloned().enumerate().collect(),
-            keys: keys.len(),
-        };
-        for term in order.iter().filter(|_| shape != Shape::Bag) {
-            group.rewrite(&term.expr)?;
-        }
-        let state = Storable::new(&join.sources, shape, &keys, &binder.aggregates()[..needed]);
-        let items = items.into_iter().map(|item| Named {
-            expr: state.rewrite(&item.expr),
-            ..item
-        });
-        let (items, having) = (items.collect(), having.map(|having| state.rewrite(&having)));
-        let (timed, predicates) = join.predicates.into_iter().partition(ranges::reads_now);
-        Ok(Self {
-            sources: join.sources,
-            predicates,
-            timed,
+        Self {
             grouped_by: state.keys,
             aggregates: state.aggregates,
-            having,
-            items,
-            shape,
-        })
-    }
-
-    /// The names and types of its outputs.
-    pub fn columns(&self) -> Vec<Column> {
-        self.items.iter().map(Named::column).collect()
-    }
-
-    /// For a query in the form that [`super::ranked`] describes.
-    fn ranked(
-        catalog: &Catalog,
-        query: &ast::Query,
-        select: &ast::Select,
-        bound: &RankBound,
-    ) -> Result<Self, SqlError> {
-        let constant = |count: &_, clause| Binder::constant(count, Type::BigInt, clause);
-        let (limit, offset) = syntax::limit_and_offset(query, constant)?;
-        syntax::refuse_foreign_clauses(query)?;
-        syntax::refuse_foreign_select_clauses(&ast::Select {
-            qualify: None,
-            ..select.clone()
-        })?;
-        let is_grouped = select.having.is_some() || !syntax::group_by(select)?.is_empty();
-        let is_plain = limit.is_none() && select.distinct.is_none() && !is_grouped;
-        syntax::refuse([(!is_plain, "QUALIFY")])?;
-        let mut join = Join::new(catalog);
-        let scope = join.add(select)?;
-        let binder = &mut Binder::new(&scope);
-        let ranked = Ranked::new(binder, &select.projection, bound, offset as u64)?;
-        let (timed, predicates) = join.predicates.into_iter().partition(ranges::reads_now);
-        Ok(Self {
-            sources: join.sources,
-            predicates,
-            timed,
-            grouped_by: ranked.grouped_by,
-            aggregates: ranked.aggregates,
-            having: ranked.having,
-            items: ranked.items,
-            shape: ranked.shape,
-        })
-    }
-
-    /// What each column is computed from. Two columns are the same if these are.
-    pub fn values(&self) -> Vec<Expr> {
-        self.items.iter().map(|item| item.expr.clone()).collect()
+            ..self
+        }
     }
 
     /// The query as it reads when `now()` is this many microseconds after 1970.
@@ -155,12 +81,26 @@ impl Bound {
         };
         let timed = self.timed.iter().map(|test| test.substitute(&mut set_now));
         let outputs = self.items.iter().map(|item| group.rewrite(&item.expr));
-        let sources = self.sources.0.iter();
+        let (sources, closed) = (self.sources.0.iter(), |expr: &Expr| {
+            self.sources.without_gaps(expr)
+        });
         Ok(Written {
             streams: sources.map(|source| source.stream.clone()).collect(),
-            conditions: self.predicates.into_iter().chain(timed).collect(),
-            keys: self.grouped_by,
-            aggregates: self.aggregates,
+            conditions: self
+                .predicates
+                .into_iter()
+                .chain(timed)
+                .map(|it| closed(&it))
+                .collect(),
+            keys: self.grouped_by.iter().map(closed).collect(),
+            aggregates: self
+                .aggregates
+                .iter()
+                .map(|call| AggregateCall {
+                    argument: call.argument.as_ref().map(closed),
+                    ..*call
+                })
+                .collect(),
             having: self.having.map(|test| group.rewrite(&test)).transpose()?,
             outputs: outputs.collect::<Result<_, _>>()?,
             shape: self.shape,

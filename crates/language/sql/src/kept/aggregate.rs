@@ -7,12 +7,14 @@
 
 use std::sync::Arc;
 
-use super::text::sql;
-use crate::is_liftable;
-use crate::plan::Source;
+use super::describe::describe;
+use crate::bind::{BoundView, Named};
+use crate::compile::compile;
+use crate::lower::lower_plan;
+use crate::plan::{Measure, Plan, Reducer, Source};
 use crate::{
     Aggregation, Catalog, Expr, Function, GroupedCall, OnError, Operator, Row, Selection, SortKey,
-    Statement, Type, Value, View, parse, quote_identifier,
+    Type, Value, View, contain, is_liftable, quote_identifier,
 };
 
 /// An [`Aggregation`], divided into a view and a read of it.
@@ -22,12 +24,11 @@ pub struct KeptAggregate<'a> {
     grouping: Grouping,
     /// The reader's conditions, over the keys of `grouping`.
     conditions: Vec<Expr>,
-    /// The view's SELECT. It is the same for all reads that can share the view.
+    /// A description of the view, as a SELECT. It is the same for all reads that can share the view.
     pub query: String,
 }
 
 /// An aggregation whose expressions are all over the columns of the view that it reads.
-#[derive(PartialEq)]
 struct Grouping {
     conditions: Vec<Expr>,
     keys: Vec<Expr>,
@@ -51,37 +52,81 @@ impl Grouping {
         }
     }
 
-    fn sql(&self, view: &View) -> Option<String> {
-        let text = |expr: &Expr| sql(expr, &view.columns);
+    /// As the query of a view that reads `view`. That view's columns have their positions for ids.
+    fn bound(&self, view: &Arc<View>) -> BoundView {
+        let scan = Plan::Scan {
+            columns: Vec::from_iter(0..view.columns.len()),
+            source: Source::View(Box::new(Selection::all(view.clone()))),
+        };
+        let measure = |call: &GroupedCall| Measure {
+            filter: call.filter.clone(),
+            distinct: call.distinct,
+            ..Measure::reducing(
+                Reducer::Exact(call.aggregate.clone()),
+                vec![call.argument.clone()],
+                call.aggregate.ty,
+            )
+        };
+        let types =
+            (self.keys.iter().map(Expr::ty)).chain(self.calls.iter().map(|it| it.aggregate.ty));
+        let (first, mut outputs) = (view.columns.len(), Vec::new());
+        for (id, ty) in (first..).zip(types) {
+            outputs.push(Named::new(
+                format!("c{}", outputs.len() + 1),
+                Expr::Column(id, ty),
+            ));
+        }
+        let plan = Plan::Aggregate {
+            input: Box::new(scan.filter(self.conditions.clone())),
+            keys: (first..).zip(self.keys.iter().cloned()).collect(),
+            measures: (first + self.keys.len()..)
+                .zip(self.calls.iter().map(measure))
+                .collect(),
+        };
+        BoundView {
+            plan,
+            width: first + outputs.len(),
+            outputs,
+            ..BoundView::default()
+        }
+    }
+
+    fn describe(&self, view: &View) -> String {
+        let text = |expr: &Expr| describe(expr, &view.columns);
         let call = |call: &GroupedCall| {
             let name = format!("{:?}", call.aggregate.function).to_lowercase();
             let argument = match (call.distinct, is_count_of_rows(call)) {
-                (true, _) => format!("DISTINCT {}", text(&call.argument)?),
+                (true, _) => format!("DISTINCT {}", text(&call.argument)),
                 (false, true) => "*".to_owned(),
-                (false, false) => text(&call.argument)?,
+                (false, false) => text(&call.argument),
             };
             let written = match &call.filter {
-                Some(filter) => format!("{name}({argument}) FILTER (WHERE {})", text(filter)?),
+                Some(filter) => format!("{name}({argument}) FILTER (WHERE {})", text(filter)),
                 None => format!("{name}({argument})"),
             };
-            Some(match (call.aggregate.function, call.aggregate.ty) {
+            match (call.aggregate.function, call.aggregate.ty) {
                 (Function::Count, Type::Decimal { .. }) => format!("CAST({written} AS numeric)"),
                 _ => written,
-            })
+            }
         };
         let items = (self.keys.iter().map(text)).chain(self.calls.iter().map(call));
-        let items = (items.zip(1..)).map(|(item, number)| Some(format!("{} AS c{number}", item?)));
-        let items = Option::<Vec<_>>::from_iter(items)?.join(", ");
-        let mut query = format!("SELECT {items} FROM {}", quote_identifier(&view.name));
+        let items = (items.zip(1..)).map(|(item, number)| format!("{item} AS c{number}"));
+        let mut query = format!(
+            "SELECT {} FROM {}",
+            Vec::from_iter(items).join(", "),
+            quote_identifier(&view.name)
+        );
         if !self.conditions.is_empty() {
-            let conditions = Option::<Vec<_>>::from_iter(self.conditions.iter().map(text))?;
-            query += &format!(" WHERE {}", conditions.join(" AND "));
+            query += &format!(
+                " WHERE {}",
+                Vec::from_iter(self.conditions.iter().map(text)).join(" AND ")
+            );
         }
         if !self.keys.is_empty() {
             let positions = Vec::from_iter((1..=self.keys.len()).map(|it| it.to_string()));
             query += &format!(" GROUP BY {}", positions.join(", "));
         }
-        Some(query)
+        query
     }
 }
 
@@ -123,9 +168,19 @@ fn over_keys(expr: &Expr, keys: &[Expr]) -> Option<Expr> {
 }
 
 impl<'a> KeptAggregate<'a> {
-    /// `None` if the aggregation cannot be written as SQL.
+    /// `None` if the aggregation reads a column that no view can, as the hidden key of a table is.
     pub fn of(asked: &'a Aggregation) -> Option<Self> {
         let (view, mut grouping) = (&asked.rows.view, Grouping::of(asked));
+        if asked
+            .rows
+            .outputs
+            .iter()
+            .chain(&asked.rows.filter)
+            .flat_map(Expr::columns)
+            .any(|at| at >= view.visible_columns().len())
+        {
+            return None;
+        }
         let fixed = grouping.conditions.iter().filter_map(Expr::as_equality);
         let mut fixed = Vec::from_iter(fixed.map(|(column, _)| column));
         fixed.sort_unstable();
@@ -148,30 +203,31 @@ impl<'a> KeptAggregate<'a> {
         });
         Some(Self {
             asked,
-            query: grouping.sql(view)?,
+            query: grouping.describe(view),
             grouping,
             conditions,
         })
     }
 
-    /// Whether [`query`](Self::query) means in `catalog` just what it was written from. Nothing may
-    /// be read from its view otherwise.
-    pub fn is_faithful(&self, catalog: &Catalog) -> bool {
-        let bound = || {
-            let Statement::Other(statement) = parse(&self.query).ok()?.pop()? else {
-                return None;
-            };
-            let crate::ast::Statement::Query(query) = *statement else {
-                return None;
-            };
-            match &crate::plan_read(catalog, &query).ok()?.sources()[..] {
-                [Source::Aggregation(it)] if it.rows.view.id == self.asked.rows.view.id => {
-                    Some(Grouping::of(it))
-                }
-                _ => None,
-            }
-        };
-        !self.may_count_skipped_groups(catalog) && bound().is_some_and(|it| it == self.grouping)
+    /// The view to keep, which has no id or name yet. `None` if no view would give the read's answer.
+    pub fn compile(&self, catalog: &Catalog) -> Option<View> {
+        if self.may_count_skipped_groups(catalog) {
+            return None;
+        }
+        let query = self.grouping.bound(&self.asked.rows.view);
+        contain(|| {
+            compile(
+                lower_plan(catalog, "kept", query, true)?.own,
+                catalog.seed(),
+            )
+        })
+        .ok()
+    }
+
+    /// Whether `view` is that view. Nothing may be read from it otherwise.
+    pub fn is_kept_in(&self, view: &View, catalog: &Catalog) -> bool {
+        self.compile(catalog)
+            .is_some_and(|wanted| wanted.has_plan_of(view))
     }
 
     /// A view on a view does not look at an aggregate that it does not read. So it would count a group
@@ -193,7 +249,7 @@ impl<'a> KeptAggregate<'a> {
             && aggregates.any(|(it, at)| view.can_overflow(it) && !used.contains(&at))
     }
 
-    /// The read of `view`, which was compiled from [`query`](Self::query), that gives the groups
+    /// The read of `view`, in which it [is kept](Self::is_kept_in), that gives the groups
     /// that were asked for. `None` if the view holds them as other types.
     pub fn selection(&self, view: &Arc<View>) -> Option<Selection> {
         let Grouping { keys, calls, .. } = &self.grouping;

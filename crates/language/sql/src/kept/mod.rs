@@ -9,12 +9,12 @@
 //! | `selection` | a selection as a few subscriptions |
 //! | `aggregate` | an aggregate as a view, and a selection from that view |
 //! | `leaders` | the first groups by a maximum or a minimum, as the first rows of their view |
-//! | `text` | the SQL of an expression |
+//! | `describe` | an expression, for people to read |
 
 mod aggregate;
+mod describe;
 mod leaders;
 mod selection;
-mod text;
 
 pub use aggregate::KeptAggregate;
 pub use leaders::LeadingRows;

@@ -5,7 +5,7 @@
 
 use std::cmp::Ordering;
 
-use super::text::sql;
+use super::describe::describe;
 use crate::{
     Comparison, Expr, Operator, Row, Selection, SortKey, SqlError, Value, quote_identifier,
 };
@@ -56,7 +56,7 @@ impl<'a> KeptSelection<'a> {
 
     /// One of the pieces as SQL, for people to read.
     pub fn describe(piece: &Selection) -> String {
-        let text = |expr| sql(expr, &piece.view.columns).unwrap_or_else(|| "...".to_owned());
+        let text = |expr| describe(expr, &piece.view.columns);
         let mut query = format!("SELECT * FROM {}", quote_identifier(&piece.view.name));
         query.extend(piece.filter.iter().map(|it| format!(" WHERE {}", text(it))));
         for (number, key) in piece.order.iter().enumerate() {

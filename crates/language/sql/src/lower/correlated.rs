@@ -1,435 +1,300 @@
-//! Turns a subquery that reads an outer row into one query that answers for all outer rows.
+//! Turns a subquery that reads an outer row into one plan that answers for all outer rows.
 //!
 //! If the subquery only equates values of the outer row with its own, those equalities are dropped,
 //! and its own sides of them become the keys. Otherwise it is joined with the *domain*: the distinct
-//! values of the outer columns that it reads. Those are then the keys. Either way it groups, ranks and
-//! limits its rows for each key separately.
+//! values of the outer columns that it reads. Those are then the keys. The domain defines the very ids
+//! of those columns, so no expression has to change. Either way the subquery groups, ranks and limits
+//! its rows for each key separately.
 //!
 //! The first way computes answers that no outer row asks for. So a subquery that can fail is given a
 //! domain, and an *exact* one, which has only the values of rows that do ask.
 
-use sqlparser::ast::{
-    self, BinaryOperator, Expr, SelectItem, SetExpr, TableFactor, UnaryOperator, Visit,
-};
+use std::collections::BTreeSet;
+use std::mem::take;
 
-use super::first_rows::row_limits;
-use super::lookups::Block;
-use super::tree::{self, Reference, expression, list, name_list};
-use super::{parse, quoted};
-use crate::{SqlError, Type, syntax};
+use super::block::Block;
+use super::{Lowering, Result, boolean, is_null, is_same, not};
+use crate::bind::{NOW, Named};
+use crate::plan::{ColumnId, Computation, JoinKind, Plan, Quantifier};
+use crate::{Expr, Operator, Statistic, Type};
 
 /// What a subquery answers, for every outer row at once.
 pub(super) struct Answers {
-    /// Has the subquery's columns, and then one for each key. It reads nothing from outside.
-    pub query: ast::Query,
+    /// It reads nothing from outside.
+    pub plan: Plan,
+    pub outputs: Vec<Named>,
     pub keys: Vec<Key>,
     /// Whether it reads the exact domain of its keys, with no guard.
     pub has_exact_domain: bool,
 }
 
+/// An outer row's answers are those in which `inner` has the value of `outer`.
 pub(super) struct Key {
-    /// An outer row's answers are those in which the key has this value.
     pub outer: Expr,
+    pub inner: Expr,
     /// Whether no answer has NULL for it.
     pub rejects_null: bool,
 }
 
-impl Answers {
-    pub fn column_names(&self) -> Vec<String> {
-        tree::distinct_names(tree::output_names(&self.query.body))
-    }
-
-    /// The answers of a subquery that reads nothing from outside, with a key that all rows share.
-    pub fn with_constant_key(self) -> Result<Self, SqlError> {
-        let query = for_each_key(self.query, &[always()])?;
-        let key = Key {
-            outer: always(),
-            rejects_null: true,
-        };
-        Ok(Self {
-            query,
-            keys: vec![key],
-            ..self
-        })
-    }
-}
-
-impl Block<'_, '_> {
-    /// `query` has been qualified. If it aggregates without GROUP BY, a key with no input has no row.
-    pub fn decorrelate(
+impl Lowering<'_> {
+    /// If `plan` is an aggregate without GROUP BY, a key with no input has no row.
+    pub(super) fn decorrelate(
         &mut self,
-        query: ast::Query,
+        block: &mut Block,
+        mut plan: Plan,
+        outputs: Vec<Named>,
         is_exact: bool,
         guards: &[Expr],
-    ) -> Result<Answers, SqlError> {
-        let is_exact = is_exact && !self.relations.is_empty();
-        let mut outer = tree::references(&query);
-        if outer.is_empty() && !is_exact {
-            return Ok(Answers {
-                query,
-                keys: Vec::new(),
-                has_exact_domain: false,
-            });
-        }
-        if let Some(answers) = self.by_equalities(query.clone(), is_exact, guards)? {
-            return Ok(answers);
-        }
-        outer.sort();
-        outer.dedup();
-        self.by_domain(query, &outer, is_exact, if is_exact { guards } else { &[] })
-    }
-
-    /// `None` unless the outer row is read only by equalities in WHERE, by conditions on it alone, and
-    /// by a subquery that is all of FROM.
-    fn by_equalities(
-        &mut self,
-        mut query: ast::Query,
-        is_exact: bool,
-        guards: &[Expr],
-    ) -> Result<Option<Answers>, SqlError> {
-        let SetExpr::Select(select) = &mut *query.body else {
-            return Ok(None);
-        };
-        let own = select.from.iter().flat_map(tree::factors);
-        let own = Vec::from_iter(own.flat_map(|it| Some((tree::relation_name(it)?, it.clone()))));
-        let nested = sole_subquery(select).map(|it| std::mem::replace(it, empty_query()));
-        let can_fail = can_fail(&query);
-        let conditions = tree::conjuncts(tree::select_of(&mut query)?.selection.take());
-        let is_own = |it: &Reference| own.iter().any(|(name, _)| *name == it.relation);
-        let Some((mut kept, pairs)) = split_equalities(conditions, &is_own) else {
-            return Ok(None);
-        };
-        if own.is_empty()
-            || !tree::references(&query).is_empty()
-            || (is_exact && (can_fail || nested.is_none()))
+    ) -> Result<Answers> {
+        let outer = self.outer(&plan, &outputs);
+        if !is_exact
+            && self
+                .reads(outputs.iter().map(|it| &it.expr))
+                .is_disjoint(&outer)
         {
-            return Ok(None);
-        }
-        let select = tree::select_of(&mut query)?;
-        let (mut keys, mut values, mut has_exact_domain) = (Vec::new(), Vec::new(), false);
-        if let Some(nested) = nested {
-            let (name, factor) = &own[0];
-            let mut columns = tree::column_names(factor);
-            let answers = self.decorrelate(nested, is_exact, guards)?;
-            let width = columns.len();
-            columns.extend(answers.column_names().into_iter().skip(width));
-            let columns = tree::distinct_names(columns);
-            values.extend(
-                columns[width..]
-                    .iter()
-                    .map(|it| Reference::new(name, it).expr()),
-            );
-            (keys, has_exact_domain) = (answers.keys, answers.has_exact_domain);
-            select.from = vec![tree::alone(tree::derived(answers.query, name, &columns))];
-        }
-        for (mut outer, mut inner) in pairs {
-            // Numbers that differ can equal the same double, and must then have the same key.
-            let types = [
-                self.lowering.type_of(&outer, &self.relations),
-                self.lowering.type_of(&inner, &own),
-            ];
-            let is_inexact = |ty: &Option<Type>| matches!(ty, Some(Type::Double | Type::Real));
-            if types[0] != types[1] && types.iter().any(is_inexact) {
-                inner = expression(&format!("CAST({inner} AS double precision)"))?;
-            }
-            let declared = self.lowering.column_of(&inner, &own).map(|it| it.declared);
-            if declared == Some(crate::Declared::Varchar) && matches!(types[0], Some(Type::Char(_)))
-            {
-                inner = expression(&format!("rtrim({inner})"))?;
-            }
-            let declared = self
-                .lowering
-                .column_of(&outer, &self.relations)
-                .map(|it| it.declared);
-            if declared == Some(crate::Declared::Varchar) && matches!(types[1], Some(Type::Char(_)))
-            {
-                outer = expression(&format!("rtrim({outer})"))?;
-                inner = expression(&format!("CAST({inner} AS text)"))?;
-            }
-            kept.push(expression(&format!("({inner}) IS NOT NULL"))?);
-            values.push(inner);
-            keys.push(Key {
-                outer,
-                rejects_null: true,
-            });
-        }
-        select.selection = tree::all_of(&kept)?;
-        Ok(Some(Answers {
-            query: for_each_key(query, &values)?,
-            keys,
-            has_exact_domain,
-        }))
-    }
-
-    fn by_domain(
-        &mut self,
-        mut query: ast::Query,
-        outer: &[Reference],
-        is_exact: bool,
-        guards: &[Expr],
-    ) -> Result<Answers, SqlError> {
-        let mut values = Vec::from_iter(outer.iter().map(Reference::expr));
-        // Values that are equal, such as 1.0 and 1.00, may still have different answers.
-        for value in values.clone() {
-            let ty = self.lowering.type_of(&value, &self.relations);
-            if ty.is_some_and(|ty| ty.is_float() || !ty.is_stored()) {
-                values.push(expression(&format!("CAST({value} AS text)"))?);
+            let mut plan = plan.clone();
+            if let Some(mut keys) = self.take_equalities(&mut plan, &outer) {
+                for key in &mut keys {
+                    key.outer = self.value(block, &key.outer)?;
+                }
+                return Ok(Answers {
+                    plan,
+                    outputs,
+                    keys,
+                    has_exact_domain: false,
+                });
             }
         }
-        values.extend(outer.is_empty().then(always));
-        let (domain, name) = (
-            self.domain(&values, is_exact, guards)?,
-            self.fresh_name("outer"),
-        );
-        let columns = tree::output_names(&domain.body);
-        let keys = Vec::from_iter(columns.iter().map(|it| Reference::new(&name, it).expr()));
-        tree::rename(&mut query, outer, &keys);
-        let key = |outer| Key {
+        let (mut ids, mut values) = (Vec::new(), Vec::new());
+        for id in outer {
+            let value = self.value(block, &self.column(id))?;
+            // Values that are equal, such as 1.0 and 1.00, may still have different answers.
+            let text = (value.ty().is_float() || !value.ty().is_stored())
+                .then(|| value.clone().cast(Type::Text));
+            ids.push(id);
+            ids.extend(text.iter().map(|_| self.new_column(Type::Text)));
+            values.push(value);
+            values.extend(text);
+        }
+        if ids.is_empty() {
+            ids.push(self.new_column(Type::Boolean));
+            values.push(boolean(true));
+        }
+        let guards = if is_exact { guards } else { &[] };
+        let stored = self.domain(block, &values, is_exact, guards)?;
+        let domain = self
+            .scan_of(&stored)?
+            .map(ids.iter().copied().zip(stored.values()).collect());
+        self.join_domain(&mut plan, &domain, &ids);
+        let key = |(outer, id)| Key {
             outer,
+            inner: self.column(id),
             rejects_null: false,
         };
+        let keys = values.into_iter().zip(ids).map(key).collect();
         Ok(Answers {
-            query: self.over(query, &tree::derived(domain, &name, &[]), &keys)?,
-            keys: values.into_iter().map(key).collect(),
+            plan,
+            outputs,
+            keys,
             has_exact_domain: is_exact && guards.is_empty(),
         })
     }
 
-    /// `query`, which reads the `keys` of `domain`, for each row of that.
-    fn over(
-        &mut self,
-        mut query: ast::Query,
-        domain: &TableFactor,
-        keys: &[Expr],
-    ) -> Result<ast::Query, SqlError> {
-        let is_limited = syntax::is_limited(&query);
-        match &mut *query.body {
-            SetExpr::Select(select) => {
-                select.from.insert(0, tree::alone(domain.clone()));
-                for_each_key(query, keys)
-            }
-            SetExpr::Query(inner) if !is_limited => self.branch_over(*inner.clone(), domain, keys),
-            SetExpr::SetOperation { left, right, .. } if !is_limited => {
-                for branch in [left, right] {
-                    let query = syntax::query_of(SetExpr::clone(branch));
-                    **branch = SetExpr::Query(Box::new(self.branch_over(query, domain, keys)?));
-                }
-                Ok(syntax::query_of(*query.body))
-            }
-            _ => Err(SqlError::unsupported(
-                "VALUES, or a set operation with LIMIT, as a correlated subquery",
-            )),
+    fn reads_any(&self, plan: &Plan, columns: &BTreeSet<ColumnId>) -> bool {
+        !self.outer(plan, &[]).is_disjoint(columns)
+    }
+
+    /// Removes the conditions by which `plan` reads the `outer` columns, and returns them as keys. `None`
+    /// unless all are equalities or conditions on the outer row alone. The plan is then spoiled.
+    fn take_equalities(&mut self, plan: &mut Plan, outer: &BTreeSet<ColumnId>) -> Option<Vec<Key>> {
+        let mut keys = Vec::new();
+        if !self.reads_any(plan, outer) {
+            return Some(keys);
         }
-    }
-
-    /// As [`Self::over`], but a query that aggregates without GROUP BY keeps its row for every key.
-    fn branch_over(
-        &mut self,
-        query: ast::Query,
-        domain: &TableFactor,
-        keys: &[Expr],
-    ) -> Result<ast::Query, SqlError> {
-        if !tree::is_total(&query) {
-            return self.over(query, domain, keys);
-        }
-        let name = self.fresh_name("total");
-        let columns = tree::distinct_names(tree::output_names(&query.body));
-        let outputs = columns.iter().map(|it| Reference::new(&name, it));
-        parse(&format!(
-            "SELECT {}, {} FROM {domain}, LATERAL ({query}) {}",
-            list(outputs),
-            list(keys),
-            tree::alias(&name, &columns)
-        ))
-    }
-}
-
-/// The LATERAL subquery that is all of FROM, unless it makes a row of no input.
-fn sole_subquery(select: &mut ast::Select) -> Option<&mut ast::Query> {
-    match &mut select.from[..] {
-        [ast::TableWithJoins { relation, joins }] if joins.is_empty() => match relation {
-            TableFactor::Derived {
-                lateral: true,
-                subquery,
-                ..
-            } if !tree::is_total(subquery) => Some(subquery),
-            _ => None,
-        },
-        _ => None,
-    }
-}
-
-type Equalities = Vec<(Expr, Expr)>;
-
-/// The conditions that read nothing from outside, and the others as pairs of an outer value and an own
-/// one that must be equal. `None` if some condition is neither.
-fn split_equalities(
-    conditions: Vec<Expr>,
-    is_own: &dyn Fn(&Reference) -> bool,
-) -> Option<(Vec<Expr>, Equalities)> {
-    let is_inner = |expr: &Expr| tree::references(expr).iter().all(is_own);
-    let is_outer = |expr: &Expr| !tree::references(expr).iter().any(is_own);
-    let is_value = |expr: &Expr| crate::bind::row_fields(expr).is_none();
-    let (mut kept, mut pairs) = (Vec::new(), Vec::new());
-    for condition in conditions {
-        match condition {
-            _ if is_inner(&condition) => kept.push(condition),
-            _ if tree::has_subquery(&condition) => return None,
-            _ if is_outer(&condition) => {
-                let holds = Expr::IsTrue(Box::new(Expr::Nested(Box::new(condition))));
-                pairs.push((holds, always()));
-            }
-            Expr::BinaryOp {
-                left,
-                op: BinaryOperator::Eq,
+        let is_possible = match &*plan {
+            Plan::Filter { .. } => true,
+            Plan::Join {
+                kind: JoinKind::Left,
                 right,
-            } if is_value(&left) && is_value(&right) => pairs.push(match (*left, *right) {
-                (outer, inner) | (inner, outer) if is_outer(&outer) && is_inner(&inner) => {
-                    (outer, inner)
-                }
-                _ => return None,
-            }),
-            _ => return None,
+                ..
+            } => !self.reads_any(right, outer),
+            Plan::FullJoin { .. } | Plan::Set { .. } => false,
+            other => self.reads(other.expressions()).is_disjoint(outer),
+        };
+        if !is_possible {
+            return None;
         }
+        for input in plan.inputs_mut() {
+            if is_total(input) && self.reads_any(input, outer) {
+                return None;
+            }
+            keys.extend(self.take_equalities(input, outer)?);
+        }
+        if let Plan::Filter { conditions, .. } = plan {
+            let taken = Vec::from_iter(
+                conditions.extract_if(.., |it| !self.reads([&*it]).is_disjoint(outer)),
+            );
+            for condition in taken {
+                let key = self.as_key(condition, outer)?;
+                conditions.push(not(is_null(key.inner.clone())));
+                keys.push(key);
+            }
+        }
+        self.for_each_key(
+            plan,
+            &mut Vec::from_iter(keys.iter_mut().map(|key| &mut key.inner)),
+            false,
+        );
+        Some(keys)
     }
-    Some((kept, pairs))
-}
 
-/// Has a SELECT group, rank and limit its rows for each value of `keys` separately, and list them.
-fn for_each_key(mut query: ast::Query, keys: &[Expr]) -> Result<ast::Query, SqlError> {
-    if keys.is_empty() {
-        return Ok(query);
+    fn as_key(&self, condition: Expr, columns: &BTreeSet<ColumnId>) -> Option<Key> {
+        let is_outer = |expr: &Expr| self.reads([expr]).is_subset(columns);
+        let is_inner = |expr: &Expr| self.reads([expr]).is_disjoint(columns);
+        let (outer, inner) = if self.needs_lookup(&condition) {
+            return None;
+        } else if is_outer(&condition) {
+            (is_same(condition, boolean(true)), boolean(true))
+        } else {
+            let (left, right) = condition.equated()?;
+            let (outer, inner) = [(left, right), (right, left)]
+                .into_iter()
+                .find(|(outer, inner)| is_outer(outer) && is_inner(inner))?;
+            // Decimals of different scales are compared as they are.
+            let ty = match outer.ty() == inner.ty() {
+                true => outer.ty(),
+                false => outer.ty().covering(inner.ty()).unwrap_or(Type::Numeric),
+            };
+            (outer.clone().cast(ty), inner.clone().cast(ty))
+        };
+        Some(Key {
+            outer,
+            inner,
+            rejects_null: true,
+        })
     }
-    fn partition(expr: &mut Expr, keys: &[Expr]) -> Result<(), SqlError> {
-        if let Expr::Function(call) = expr
-            && let Some(ast::WindowType::WindowSpec(window)) = &mut call.over
+
+    /// Has `plan` give its rows for each row of `domain`, whose columns are the `keys`.
+    fn join_domain(&mut self, plan: &mut Plan, domain: &Plan, keys: &[ColumnId]) {
+        let beside = |plan: &mut Plan| *plan = domain.clone().join(JoinKind::Inner, take(plan));
+        if let Plan::FullJoin {
+            left,
+            right,
+            conditions,
+            ..
+        } = &*plan
         {
-            window.partition_by.splice(..0, keys.iter().cloned());
+            let input =
+                Box::new(self.full_join(left, &right.input, conditions, &self.visible(plan)));
+            // The filter keeps it a part of FROM, so that a map above it hides none of its columns.
+            *plan = Plan::Filter {
+                input,
+                conditions: Vec::new(),
+            };
         }
-        tree::operands(expr, |operand| partition(operand, keys))
-    }
-    let terms = keys
-        .iter()
-        .map(tree::as_term)
-        .collect::<Result<Vec<_>, _>>()?;
-    tree::late_clauses(&mut query, |expr| partition(expr, &terms))?;
-    let (is_grouped, range) = (tree::is_grouped(&query), row_range(&query)?);
-    let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
-    let select = tree::select_of(&mut query)?;
-    let is_set = |term: &Expr| {
-        matches!(
-            term,
-            Expr::Rollup(_) | Expr::Cube(_) | Expr::GroupingSets(_)
-        )
-    };
-    syntax::refuse([
-        (
-            tree::contains(&select.group_by, is_set),
-            "grouping sets in a correlated subquery",
-        ),
-        (
-            range.is_some() && select.distinct.is_some(),
-            "DISTINCT with LIMIT in a correlated subquery",
-        ),
-        (
-            with_ties && range.is_some_and(|(skipped, _)| skipped > 0),
-            "OFFSET with WITH TIES in a correlated subquery",
-        ),
-    ])?;
-    (select.projection).extend(keys.iter().cloned().map(SelectItem::UnnamedExpr));
-    if is_grouped && let ast::GroupByExpr::Expressions(grouped, _) = &mut select.group_by {
-        grouped.extend_from_slice(&terms);
-    }
-    if let Some(ast::Distinct::On(distinct)) = &mut select.distinct {
-        distinct.splice(..0, terms.iter().cloned());
-        let order = [list(&terms)].into_iter();
-        let order = order.chain(syntax::order_by(&query)?.iter().map(|it| it.to_string()));
-        query.order_by = parse(&format!("SELECT 1 ORDER BY {}", list(order)))?.order_by;
-    }
-    let Some((skipped, last)) = range else {
-        return Ok(query);
-    };
-    let order = query.order_by.take().map(|it| it.to_string());
-    let function = if with_ties { "rank" } else { "row_number" };
-    let number = format!(
-        "{function}() OVER (PARTITION BY {} {})",
-        list(&terms),
-        order.unwrap_or_default()
-    );
-    let mut columns = tree::distinct_names(tree::output_names(&query.body));
-    let outputs = name_list(&columns);
-    (tree::select_of(&mut query)?.projection).push(SelectItem::ExprWithAlias {
-        expr: expression(&number)?,
-        alias: quoted("#row"),
-    });
-    columns.push("#row".into());
-    let ranked = tree::derived(syntax::query_of(*query.body), "ranked", &columns);
-    parse(&format!(
-        "SELECT {outputs} FROM {ranked} WHERE \"#row\" <= {last} AND \"#row\" > {skipped}"
-    ))
-}
-
-/// How many rows OFFSET skips, and the number of the last that LIMIT keeps. `None` without either.
-fn row_range(query: &ast::Query) -> Result<Option<(usize, usize)>, SqlError> {
-    let (limit, skipped) = row_limits(query)?;
-    let last = limit.map_or(usize::MAX, |limit| limit.saturating_add(skipped));
-    Ok((limit.is_some() || skipped > 0).then_some((skipped, last)))
-}
-
-/// Drops a LIMIT that keeps the first row, from a query of which no more than that matters.
-pub(super) fn drop_idle_limit(query: &mut ast::Query) -> Result<(), SqlError> {
-    if matches!(row_range(query)?, None | Some((0, 1..))) {
-        (query.order_by, query.limit_clause, query.fetch) = (None, None, None);
-    }
-    Ok(())
-}
-
-/// False only if no row can make an expression within `node` fail. This goes by the text alone, and
-/// overlooks a sum that outgrows 38 digits.
-pub(super) fn can_fail(node: &impl Visit) -> bool {
-    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, NotEq, Or};
-    let is_column = |it: &Expr| matches!(it, Expr::Identifier(_) | Expr::CompoundIdentifier(_));
-    tree::contains(node, |expr| match expr {
-        Expr::BinaryOp {
-            op: And | Or | Eq | NotEq | Lt | LtEq | Gt | GtEq,
-            ..
+        // The right side of a join can read the left.
+        let sides = if matches!(plan, Plan::Join { .. }) {
+            1
+        } else {
+            usize::MAX
+        };
+        let mut inputs = plan.inputs_mut();
+        if inputs.is_empty() {
+            return beside(plan);
         }
-        | Expr::UnaryOp {
-            op: UnaryOperator::Not,
-            ..
+        for input in inputs.iter_mut().take(sides) {
+            // These belong to the operator above them.
+            let is_clause = matches!(
+                input,
+                Plan::Sort { .. }
+                    | Plan::Window { .. }
+                    | Plan::Distinct { .. }
+                    | Plan::Limit { .. }
+            );
+            match is_clause
+                || (!is_total(input) && self.reads_any(input, &keys.iter().copied().collect()))
+            {
+                true => self.join_domain(input, domain, keys),
+                false => beside(input),
+            }
         }
-        | Expr::Identifier(_)
-        | Expr::CompoundIdentifier(_)
-        | Expr::Nested(_)
-        | Expr::Tuple(_)
-        | Expr::Case { .. }
-        | Expr::Between { .. }
-        | Expr::InList { .. }
-        | Expr::InSubquery { .. }
-        | Expr::Exists { .. }
-        | Expr::IsNull(_)
-        | Expr::IsNotNull(_)
-        | Expr::IsTrue(_)
-        | Expr::IsNotTrue(_)
-        | Expr::IsDistinctFrom(..)
-        | Expr::IsNotDistinctFrom(..) => false,
-        Expr::Like { pattern, .. } | Expr::ILike { pattern, .. } => {
-            tree::contains(pattern, is_column)
+        let mut keys = Vec::from_iter(keys.iter().map(|id| self.column(*id)));
+        self.for_each_key(plan, &mut Vec::from_iter(&mut keys), true);
+    }
+
+    /// Has one operator treat the rows of each value of `keys` separately, and pass those on. If it gives
+    /// them new columns, `keys` become those. The columns of a domain keep their ids.
+    fn for_each_key(&mut self, plan: &mut Plan, keys: &mut [&mut Expr], keep_ids: bool) {
+        let values = Vec::from_iter(keys.iter().map(|key| Expr::clone(key)));
+        match plan {
+            Plan::Map { columns, .. } | Plan::Aggregate { keys: columns, .. } => {
+                for key in keys {
+                    let id = key
+                        .as_column()
+                        .filter(|_| keep_ids)
+                        .unwrap_or_else(|| self.new_column(key.ty()));
+                    let label = key
+                        .columns()
+                        .iter()
+                        .find_map(|it| self.labels.get(it))
+                        .cloned();
+                    self.labels.extend(label.map(|label| (id, label)));
+                    columns.push((id, std::mem::replace(key, self.column(id))));
+                }
+            }
+            Plan::Distinct { keys, .. } => keys.extend(values),
+            Plan::Window { window, .. } => drop(window.partition.splice(..0, values)),
+            Plan::Limit { .. } => self.limit_each(plan, values),
+            Plan::Set {
+                branches, columns, ..
+            } => {
+                columns.extend(values.iter().filter_map(Expr::as_column));
+                branches
+                    .iter_mut()
+                    .for_each(|it| it.outputs.extend_from_slice(&values));
+            }
+            _ => {}
         }
-        Expr::Subquery(_) => true,
-        _ if tree::is_aggregate(expr) || tree::is_call_of(expr, "coalesce") => false,
-        _ => tree::contains(expr, |it| is_column(it) || tree::is_aggregate(it)),
-    })
+    }
+
+    pub(super) fn plan_may_fail(&self, plan: &Plan) -> bool {
+        plan.nodes()
+            .flat_map(Plan::expressions)
+            .any(|it| self.may_fail(it))
+    }
+
+    /// Whether a row can make `expr` fail. This overlooks the clock, a sum that outgrows 38 digits, and
+    /// the casts that only give both sides of a comparison one type.
+    pub(super) fn may_fail(&self, expr: &Expr) -> bool {
+        match expr {
+            Expr::Literal(..) => false,
+            Expr::Column(id, _) => self
+                .computed
+                .get(id)
+                .is_some_and(|column| match &column.kind {
+                    Computation::Call(_) | Computation::Subquery(_, Quantifier::Scalar(_)) => true,
+                    Computation::Subquery(plan, quantifier) => {
+                        let args = column.args.iter().map(|(_, arg)| arg);
+                        self.plan_may_fail(plan)
+                            || args
+                                .chain(quantifier.expressions())
+                                .any(|it| self.may_fail(it))
+                    }
+                }),
+            Expr::Call(..) if expr.columns() == [NOW] => false,
+            Expr::Call(operator, args, ty) => {
+                let is_overlooked = match operator {
+                    Operator::Cast => args[0].ty().common(*ty) == Some(*ty),
+                    Operator::Statistic(Statistic::Coarse) => true,
+                    _ => false,
+                };
+                (!is_overlooked && operator.can_fail(args, *ty))
+                    || args.iter().any(|it| self.may_fail(it))
+            }
+        }
+    }
 }
 
-fn always() -> Expr {
-    Expr::value(ast::Value::Boolean(true))
-}
-
-fn empty_query() -> ast::Query {
-    syntax::query_of(SetExpr::Values(ast::Values {
-        explicit_row: false,
-        value_keyword: false,
-        rows: Vec::new(),
-    }))
+fn is_total(plan: &Plan) -> bool {
+    matches!(plan, Plan::Aggregate { keys, .. } if keys.is_empty())
 }

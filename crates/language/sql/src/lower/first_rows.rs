@@ -1,267 +1,281 @@
-//! LIMIT, DISTINCT ON and a bounded rank. Each asks for the first rows of every group, and is brought
-//! to the one form that [`compile::ranked`](crate::compile) takes.
+//! LIMIT, DISTINCT ON and a bounded rank. Each asks for the first rows of every group.
 //!
-//! A query that has several of them loses the outermost first, and the rest go with its base. A view
-//! that keeps more than one row of a group cannot be read, so it is always an inner view.
+//! Rows are [packed](crate::packing) so that they sort as texts, and ties are broken by the select list,
+//! from left to right. If a group keeps only one row, that is the minimum of its packed rows, and the
+//! view is an ordinary one. Otherwise it is [ranked](crate::Ranking). Such a view cannot be read, so it
+//! is always an inner view.
 
-use sqlparser::ast::{self, Distinct, SetExpr, TableFactor};
+use std::mem::take;
 
-use super::names::keep_one_group;
-use super::split::{BASE, Base, Split, item_expr, item_name, listed};
-use super::{Lowering, parse, quoted};
-use crate::bind::{Binder, Named, referred_output};
-use crate::compile::RankBound;
-use crate::{Expr, RankFunction, SqlError, Type, syntax};
+use super::block::{Block, Select};
+use super::{Lowering, Result, bigint, is_null, not};
+use crate::bind::{AggregateCall, Named};
+use crate::packing::Packing;
+use crate::plan::{
+    ColumnId, Frame, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
+};
+use crate::{
+    Expr, Function, RankFunction, Ranking, Shape, SortKey, Type, position_or_push, sort_key, syntax,
+};
 
 /// Which rows are wanted.
-struct Request {
-    function: RankFunction,
-    /// Whether the partition is that of DISTINCT ON, with which the order must then start.
-    is_distinct_on: bool,
-    partition: Vec<Term>,
-    order: Vec<(Term, ast::OrderByOptions)>,
+pub(super) struct Request<'a> {
+    pub function: RankFunction,
+    pub partition: &'a [Expr],
+    pub order: &'a [SortKey],
     /// The greatest rank that is wanted, and how many rows are then skipped.
-    limit: u64,
-    offset: u64,
+    pub bounds: (u64, u64),
+    /// The column that has a row's rank. An output that reads it is nothing else.
+    pub rank: Option<ColumnId>,
 }
 
-/// A term of ORDER BY, PARTITION BY or DISTINCT ON.
-enum Term {
-    /// A column that was added to the base.
-    Added(Box<ast::Expr>),
-    /// The name or the number of one of the query's columns.
-    Output(Box<ast::Expr>),
+/// The order in which `plan` has been sorted by its own ORDER BY.
+pub(super) fn order_of(plan: &Plan) -> &[SortKey] {
+    match plan {
+        Plan::Sort { order, .. } => order,
+        Plan::Distinct { input, .. } | Plan::Limit { input, .. } => order_of(input),
+        _ => &[],
+    }
 }
 
-/// What stands for the rank in a select list, until its window has been written.
-const RANK: &str = "#rank";
+/// Whether a read would get the rows of `plan` in some order. A view's subqueries have none.
+fn is_sorted(plan: &Plan) -> bool {
+    match plan {
+        Plan::Sort { .. } => true,
+        Plan::Aggregate { .. } => false,
+        _ => plan.inputs().into_iter().any(is_sorted),
+    }
+}
+
+fn bounds(limit: Option<usize>, offset: usize) -> (u64, u64) {
+    let last = match limit {
+        Some(0) => 0,
+        _ => limit
+            .unwrap_or(usize::MAX)
+            .saturating_add(offset)
+            .min(i64::MAX as usize),
+    };
+    (last as u64, offset as u64)
+}
 
 impl Lowering<'_> {
-    /// Lowers the whole of `query` if it has one of these clauses, and says whether it did.
-    #[inline(never)]
-    pub(super) fn first_rows(&mut self, query: &mut ast::Query) -> Result<bool, SqlError> {
-        remove_parentheses(query)?;
-        keep_one_group(query);
-        if is_ranked(query) {
-            return Ok(true);
-        }
-        let Some((request, split, around)) = outermost(query)? else {
-            return Ok(false);
-        };
-        let mut base = self.base(split, &around)?;
-        let call = request.call(&base)?;
-        for (_, text) in base.outputs.iter_mut().filter(|(_, text)| text == RANK) {
-            text.clone_from(&call);
-        }
-        let Request { limit, offset, .. } = request;
-        let qualify = format!("QUALIFY {call} <= {limit}");
-        let is_single = (request.function, limit, offset) == (RankFunction::RowNumber, 1, 0);
-        let (list, from) = (base.select_list(), base.subquery());
-        *query = parse(&format!(
-            "SELECT {list} FROM {from} {qualify} OFFSET {offset}"
-        ))?;
-        self.subqueries_in_from(query)?;
-        if !is_single {
-            let view = self.inner_view(query)?;
-            let item = |(column, (name, _)): (&crate::Column, &(String, String))| {
-                format!("{} AS {}", quoted(&column.name), quoted(name))
-            };
-            let list = listed(view.columns.iter().zip(&base.outputs).map(item));
-            *query = parse(&format!("SELECT {list} FROM {}", quoted(&view.name)))?;
-        }
-        Ok(true)
-    }
-}
-
-/// Whether this rule wrote the query, which then has to be a view of its own.
-pub(super) fn is_ranked(query: &ast::Query) -> bool {
-    let SetExpr::Select(select) = &*query.body else {
-        return false;
-    };
-    let alias = select.from.first().and_then(|from| match &from.relation {
-        TableFactor::Table { alias, .. } | TableFactor::Derived { alias, .. } => alias.as_ref(),
-        _ => None,
-    });
-    select.qualify.is_some() && alias.is_some_and(|alias| alias.name.value == BASE)
-}
-
-/// As in PostgreSQL, ORDER BY and LIMIT after a query in parentheses belong to that query.
-pub(super) fn remove_parentheses(query: &mut ast::Query) -> Result<(), SqlError> {
-    while let SetExpr::Query(inner) = &mut *query.body {
-        syntax::refuse_foreign_clauses(inner)?;
-        let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
-        if (is_limited && syntax::is_limited(inner))
-            || (query.order_by.is_some() && inner.order_by.is_some())
-        {
-            return Err(SqlError::syntax(
-                "multiple ORDER BY or LIMIT clauses not allowed",
-            ));
-        }
-        query.order_by = query.order_by.take().or(inner.order_by.take());
-        query.limit_clause = query.limit_clause.take().or(inner.limit_clause.take());
-        query.fetch = query.fetch.take().or(inner.fetch.take());
-        query.body = inner.body.clone();
-    }
-    Ok(())
-}
-
-pub(super) fn row_limits(query: &ast::Query) -> Result<(Option<usize>, usize), SqlError> {
-    syntax::limit_and_offset(query, |count, clause| {
-        Binder::constant(count, Type::BigInt, clause)
-    })
-}
-
-/// What the outermost of these clauses asks for, the rest of the SELECT, and the rest of the query.
-fn outermost(query: &mut ast::Query) -> Result<Option<(Request, Split, ast::Query)>, SqlError> {
-    let (limit, offset) = row_limits(query)?;
-    let with_ties = query.fetch.take().is_some_and(|fetch| fetch.with_ties);
-    query.limit_clause = None;
-    syntax::refuse([(
-        limit.is_none() && offset > 0,
-        "in a view, OFFSET without LIMIT",
-    )])?;
-    let select = match &*query.body {
-        SetExpr::Select(select) if limit.is_some() || has_ranking_clause(select) => select.clone(),
-        body if limit.is_some() => match *parse(&format!("SELECT * FROM ({body}) AS rows"))?.body {
-            SetExpr::Select(select) => select,
-            _ => return Err(SqlError::internal("a SELECT is not one")),
-        },
-        _ => return Ok(None),
-    };
-    let (order, mut split) = (syntax::order_by(query)?, Split::new(*select));
-    let mut around = ast::Query {
-        order_by: None,
-        ..query.clone()
-    };
-    let mut request = Request {
-        function: RankFunction::RowNumber,
-        is_distinct_on: false,
-        partition: Vec::new(),
-        order: Vec::new(),
-        limit: 1,
-        offset: 0,
-    };
-    if let Some(limit) = limit {
-        if with_ties && order.is_empty() {
-            let message = "WITH TIES cannot be specified without ORDER BY clause";
-            return Err(SqlError::syntax(message));
-        }
-        if with_ties {
-            request.function = RankFunction::Rank;
-        }
-        request.limit = if limit == 0 {
-            0
-        } else {
-            (limit + offset) as u64
-        };
-        request.offset = offset as u64;
-        request.order_by(order, |term| split.term(term))?;
-        if matches!(split.select.distinct, Some(Distinct::On(_))) {
-            around.order_by.clone_from(&query.order_by);
-        }
-    } else if let Some(Distinct::On(keys)) = split.select.distinct.clone() {
-        (split.select.distinct, request.is_distinct_on) = (None, true);
-        request.partition = keys.iter().map(|key| split.term(key)).collect();
-        request.order_by(order, |term| split.term(term))?;
-    } else if let Some(qualify) = split.select.qualify.take() {
-        syntax::refuse([(syntax::is_distinct(&split.select), "QUALIFY")])?;
-        request.rank_by(&RankBound::of(&qualify)?, &mut split)?;
-    }
-    Ok(Some((request, split, around)))
-}
-
-fn has_ranking_clause(select: &ast::Select) -> bool {
-    select.qualify.is_some() || matches!(select.distinct, Some(Distinct::On(_)))
-}
-
-impl Split {
-    /// A term of ORDER BY or DISTINCT ON, in which an output's name hides an input's.
-    fn term(&mut self, written: &ast::Expr) -> Term {
-        let name = syntax::bare_name(written);
-        let is_named = |item| name.is_some() && item_name(item) == name;
-        // Among no outputs, a number or any other constant is an error.
-        let is_number = referred_output(written, &[], "ORDER BY").is_err();
-        match is_number || self.select.projection.iter().any(is_named) {
-            true => Term::Output(Box::new(written.clone())),
-            false => Term::Added(Box::new(self.column(written))),
-        }
-    }
-}
-
-impl Request {
-    fn order_by(
+    pub(super) fn limit(
         &mut self,
-        terms: &[ast::OrderByExpr],
-        mut resolve: impl FnMut(&ast::Expr) -> Term,
-    ) -> Result<(), SqlError> {
-        for term in terms {
-            syntax::refuse([(term.with_fill.is_some(), "WITH FILL")])?;
-            self.order.push((resolve(&term.expr), term.options));
-        }
-        Ok(())
-    }
-
-    fn rank_by(&mut self, bound: &RankBound, split: &mut Split) -> Result<(), SqlError> {
-        for place in 0..split.select.projection.len() {
-            if item_expr(&split.select.projection[place]).map(syntax::unnested) == Some(bound.call)
-            {
-                split.lift(place, RANK.into());
-            }
-        }
-        let mut added = |value: &ast::Expr| Term::Added(Box::new(split.column(value)));
-        self.partition = bound.window.partition_by.iter().map(&mut added).collect();
-        (self.function, self.limit) = (bound.function, bound.limit);
-        self.order_by(&bound.window.order_by, added)
-    }
-
-    /// The call of the window function, over the base.
-    fn call(&self, base: &Base) -> Result<String, SqlError> {
-        let text = |term: &Term| match term {
-            Term::Added(column) => Ok(column.to_string()),
-            Term::Output(term) => base.output(term),
+        input: &Plan,
+        outputs: Vec<Named>,
+        (limit, offset): (Option<usize>, usize),
+        with_ties: bool,
+    ) -> Result<Select> {
+        let request = Request {
+            function: if with_ties {
+                RankFunction::Rank
+            } else {
+                RankFunction::RowNumber
+            },
+            partition: &[],
+            order: order_of(input),
+            bounds: bounds(limit, offset),
+            rank: None,
         };
-        let partition: Vec<_> = self.partition.iter().map(text).collect::<Result<_, _>>()?;
-        let order = self.order.iter().map(|(term, _)| text(term));
-        let order: Vec<_> = order.collect::<Result<_, _>>()?;
-        let is_among = |terms: &[String], term| terms.iter().any(|it| base.is_same(it, term));
-        let leading = order
-            .iter()
-            .take_while(|it| is_among(&partition, it))
-            .count();
-        let all_lead = partition.iter().all(|it| is_among(&order[..leading], it));
-        if self.is_distinct_on && leading < order.len() && !all_lead {
-            let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
-            return Err(SqlError::new("42P10", message));
-        }
-        let ways = self.order.iter().map(|(_, way)| way);
-        let order = Vec::from_iter(
-            order
-                .iter()
-                .zip(ways)
-                .map(|(term, way)| format!("{term}{way}")),
+        self.first_rows(input, outputs, &request)
+    }
+
+    /// Turns a LIMIT into a bounded rank, which applies to each value of `partition` separately.
+    pub(super) fn limit_each(&mut self, plan: &mut Plan, partition: Vec<Expr>) {
+        let Plan::Limit {
+            input,
+            limit,
+            offset,
+            with_ties,
+        } = plan
+        else {
+            return;
+        };
+        let rank = self.new_column(Type::BigInt);
+        self.ranks.0.insert(rank, bounds(*limit, *offset));
+        let call = WindowCall {
+            function: if *with_ties {
+                WindowFunction::Rank
+            } else {
+                WindowFunction::RowNumber
+            },
+            frame: Frame {
+                start: FrameBound::Unbounded,
+                end: FrameBound::Groups(0),
+            },
+        };
+        let window = Window {
+            partition,
+            order: order_of(input).to_vec(),
+            calls: vec![(rank, call)],
+        };
+        *plan = Plan::Window {
+            input: take(input),
+            window,
+            carried: Vec::new(),
+        };
+    }
+
+    pub(super) fn distinct_on(
+        &mut self,
+        input: &Plan,
+        keys: &[Expr],
+        outputs: Vec<Named>,
+    ) -> Result<Select> {
+        let request = Request {
+            function: RankFunction::RowNumber,
+            partition: keys,
+            order: order_of(input),
+            bounds: (1, 0),
+            rank: None,
+        };
+        self.first_rows(input, outputs, &request)
+    }
+
+    /// Refuses what would take its order from a subquery. PostgreSQL and our reads keep that order, so the
+    /// view would have other rows.
+    pub(super) fn check_unsorted(&self, input: &Plan, what: &str) -> Result<()> {
+        let what = format!(
+            "in a view, {what} that has no ORDER BY of its own, over a query that has one,"
         );
-        let clause = |words: &str, terms: Vec<String>| match terms.is_empty() {
-            true => String::new(),
-            false => format!("{words} {} ", listed(terms)),
+        syntax::refuse([(
+            self.is_new && is_sorted(super::unsorted(input)),
+            what.as_str(),
+        )])
+    }
+
+    pub(super) fn check_order_of(&self, measure: &Measure, input: &Plan) -> Result<()> {
+        match (&measure.reducer, &measure.order[..]) {
+            (Reducer::StringAgg | Reducer::ArrayAgg, []) => {
+                self.check_unsorted(input, "a string_agg or array_agg")
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A bag of what is `wanted`, followed by the terms of the partition and of the order.
+    fn rows_to_rank(
+        &mut self,
+        input: &Plan,
+        mut wanted: Vec<Named>,
+        request: &Request,
+    ) -> Result<Select> {
+        let (partition, order) = (request.partition, request.order.iter().map(|key| &key.expr));
+        if request.function == RankFunction::RowNumber
+            && order.clone().all(|it| partition.contains(it))
+        {
+            self.check_unsorted(input, "a LIMIT, DISTINCT ON or row_number()")?;
+        }
+        wanted.extend(
+            partition
+                .iter()
+                .chain(order)
+                .map(|term| self.named(term.clone())),
+        );
+        match self.select(input, wanted)? {
+            rows if rows.shape == Shape::Bag => Ok(rows),
+            groups => self.stored(groups),
+        }
+    }
+
+    pub(super) fn first_rows(
+        &mut self,
+        input: &Plan,
+        mut outputs: Vec<Named>,
+        request: &Request,
+    ) -> Result<Select> {
+        let Request {
+            function,
+            partition,
+            order,
+            bounds: (limit, offset),
+            rank,
+        } = *request;
+        let is_rank = |output: &Named| rank.is_some() && output.expr.as_column() == rank;
+        let wanted = Vec::from_iter(outputs.iter().filter(|it| !is_rank(it)).cloned());
+        let (listed, base) = (wanted.len(), self.rows_to_rank(input, wanted, request)?);
+        let values = base.values();
+        let (values, terms) = values.split_at(listed);
+        let (partition, terms) = terms.split_at(partition.len());
+
+        let is_single = (function, limit, offset) == (RankFunction::RowNumber, 1, 0);
+        let (mut select, mut packing) = (partitioned(base.block, partition), Packing::default());
+        if !is_single {
+            select.keys.iter().for_each(|key| packing.separate_by(key));
+        }
+        let group_fields = packing.len();
+        for (key, expr) in order.iter().zip(terms) {
+            packing.order_by(SortKey {
+                expr: expr.clone(),
+                ..*key
+            })?;
+        }
+        let ranking = Ranking {
+            function,
+            group_fields,
+            peer_fields: packing.len(),
+            limit,
+            offset,
         };
-        let (partition, order) = (clause("PARTITION BY", partition), clause("ORDER BY", order));
-        Ok(format!(
-            "{}() OVER ({partition}{order})",
-            self.function.name()
-        ))
+        let keys = select.keys.clone();
+        let is_carried = |expr: &Expr| {
+            !expr.is_constant() && (!keys.contains(expr) || expr.can_be_negative_zero())
+        };
+        packing.carry(&Vec::from_iter(
+            values.iter().filter(|it| is_carried(it)).cloned(),
+        ));
+        let row = select.aggregate(AggregateCall {
+            function: Function::Min,
+            argument: Some(packing.pack()),
+            distinct: !is_single,
+            ty: Type::Text,
+        });
+        let mut rank = bigint(1);
+        if !is_single {
+            select.shape = Shape::Ranked(ranking);
+            rank = select.aggregate(AggregateCall {
+                function: Function::Count,
+                argument: None,
+                distinct: false,
+                ty: Type::BigInt,
+            });
+        } else if keys.is_empty() {
+            (select.shape, select.having) = (Shape::Total, Some(not(is_null(row.clone()))));
+        }
+        let mut values = values.iter();
+        for output in &mut outputs {
+            output.expr = match (!is_rank(output)).then(|| values.next()).flatten() {
+                Some(value) if is_carried(value) => packing.unpack(&row, value),
+                Some(value) => value.clone(),
+                None => rank.clone(),
+            };
+        }
+        select.outputs = outputs;
+        if is_single {
+            Ok(select)
+        } else {
+            self.stored(select)
+        }
     }
 }
 
-impl Base {
-    /// The text of the output that `term` names or numbers.
-    fn output(&self, term: &ast::Expr) -> Result<String, SqlError> {
-        let named =
-            |((name, _), value): (&(String, String), &Expr)| Named::new(name, value.clone());
-        let named = Vec::from_iter(self.outputs.iter().zip(&self.values).map(named));
-        let value = referred_output(term, &named, "ORDER BY")?;
-        let is_it = |output: &Named| value.is_some_and(|it| std::ptr::eq(it, &output.expr));
-        let found = named.iter().position(is_it);
-        let found = found.ok_or_else(|| SqlError::internal("an output has gone"))?;
-        Ok(self.outputs[found].1.clone())
+/// A SELECT of packed rows, which has a group for each partition and no outputs yet.
+pub(super) fn partitioned(block: Block, partition: &[Expr]) -> Select {
+    let mut keys = Vec::new();
+    for key in partition.iter().filter(|key| !key.is_constant()) {
+        position_or_push(
+            &mut keys,
+            if key.ty().is_stored() {
+                key.clone()
+            } else {
+                sort_key(key)
+            },
+        );
+    }
+    Select {
+        keys,
+        shape: Shape::Grouped,
+        is_packed: true,
+        ..Select::bag(block, Vec::new())
     }
 }

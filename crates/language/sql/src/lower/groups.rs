@@ -1,116 +1,103 @@
-//! A subquery in HAVING, or in the select list of a query that aggregates, is evaluated for each
-//! group. So the groups are set apart as a subquery in FROM, whose rows then look it up like any others.
+//! GROUP BY, HAVING and DISTINCT.
 
-use sqlparser::ast::{self, Expr, SelectItem, SetExpr};
+use std::collections::BTreeMap;
 
-use super::tree::{self, Reference};
-use super::{parse, quoted};
-use crate::compile::unique;
-use crate::{SqlError, syntax};
+use super::block::Select;
+use super::{Lowering, Result};
+use crate::bind::Named;
+use crate::plan::Plan;
+use crate::{Expr, Operator, Shape, SqlError};
 
-/// Rewrites a query that has been qualified, if any of its subqueries is evaluated for groups.
-pub(super) fn set_apart(query: &mut ast::Query) -> Result<(), SqlError> {
-    let mut keys = Vec::new();
-    tree::outermost(&mut tree::select_of(query)?.group_by, |term| {
-        add_keys(term, &mut keys)
-    })?;
-    let mut is_needed = false;
-    tree::late_clauses(query, |expr| {
-        is_needed |= !keys.contains(syntax::unnested(expr)) && has_subquery_of_group(expr);
-        Ok(())
-    })?;
-    if !is_needed || !tree::is_grouped(query) {
-        return Ok(());
-    }
-    let text = query.to_string();
-    let mut groups = Groups {
-        name: unique("groups".into(), |name| text.contains(name)),
-        keys,
-        columns: Vec::new(),
-    };
-    let select = tree::select_of(query)?;
-    let (after, during): (Vec<_>, Vec<_>) =
-        (tree::conjuncts(select.having.take()).into_iter()).partition(tree::has_subquery);
-    select.having = tree::all_of(&after)?;
-    // Without GROUP BY, it is this that makes the rows one group.
-    let mut inner = parse("SELECT count(*) AS \"#rows\"")?;
-    let grouping = tree::select_of(&mut inner)?;
-    grouping.having = tree::all_of(&during)?;
-    std::mem::swap(&mut grouping.from, &mut select.from);
-    std::mem::swap(&mut grouping.selection, &mut select.selection);
-    std::mem::swap(&mut grouping.group_by, &mut select.group_by);
-    tree::late_clauses(query, |expr| groups.read(expr))?;
-    let columns = groups.columns.into_iter();
-    (grouping.projection).extend(columns.map(|(name, expr)| SelectItem::ExprWithAlias {
-        expr,
-        alias: quoted(&name),
-    }));
-    if let SetExpr::Select(select) = &mut *query.body {
-        select.from = vec![tree::alone(tree::derived(inner, &groups.name, &[]))];
-        select.selection = select.having.take();
-    }
-    Ok(())
-}
-
-fn add_keys(term: &mut Expr, keys: &mut Vec<Expr>) -> Result<(), SqlError> {
-    match term {
-        Expr::Rollup(_)
-        | Expr::Cube(_)
-        | Expr::GroupingSets(_)
-        | Expr::Tuple(_)
-        | Expr::Nested(_) => tree::operands(term, |operand| add_keys(operand, keys)),
-        _ => {
-            keys.push(term.clone());
-            Ok(())
+impl Lowering<'_> {
+    /// The groups of the operator `aggregate` that pass `having`.
+    pub(super) fn groups(
+        &mut self,
+        aggregate: &Plan,
+        having: &[Expr],
+        outputs: Vec<Named>,
+    ) -> Result<Select> {
+        let Plan::Aggregate {
+            input,
+            keys,
+            measures,
+        } = aggregate
+        else {
+            return Err(SqlError::internal("a grouping is not one"));
+        };
+        // A lookup for each group needs the groups as the rows of an inner view.
+        let (late, early): (Vec<_>, _) =
+            having.iter().cloned().partition(|it| self.needs_lookup(it));
+        if !late.is_empty() || self.any_needs_lookup(&outputs) {
+            let filter = |input, conditions| Plan::Filter {
+                input: Box::new(input),
+                conditions,
+            };
+            return self.rows(&filter(filter(aggregate.clone(), early), late), outputs);
         }
-    }
-}
-
-/// Whether it has a subquery outside the arguments of aggregates.
-fn has_subquery_of_group(expr: &mut Expr) -> bool {
-    let mut found = tree::is_subquery(expr);
-    if !tree::is_aggregate(expr) {
-        let _ = tree::operands(expr, |operand| {
-            found |= has_subquery_of_group(operand);
-            Ok(())
-        });
-    }
-    found
-}
-
-/// The subquery that has a row for each group.
-struct Groups {
-    name: String,
-    keys: Vec<Expr>,
-    columns: Vec<(String, Expr)>,
-}
-
-impl Groups {
-    /// Has `expr` read its keys and aggregates from the subquery. A column that is neither goes
-    /// there too, where the compiler reports it.
-    fn read(&mut self, expr: &mut Expr) -> Result<(), SqlError> {
-        let is_aggregate = tree::is_aggregate(expr) || syntax::decimal_count(expr).is_some();
-        if self.keys.contains(expr) || is_aggregate || Reference::of(expr).is_some() {
-            *expr = self.column(expr.clone());
-            return Ok(());
+        let read = self.reads(outputs.iter().map(|it| &it.expr).chain(having));
+        let measures = Vec::from_iter(measures.iter().filter(|(id, _)| read.contains(id)));
+        let arguments = measures
+            .iter()
+            .flat_map(|(_, measure)| measure.expressions());
+        let needed = self.reads(keys.iter().map(|(_, key)| key).chain(arguments));
+        let mut select = Select::bag(self.block(input, needed)?, outputs);
+        let values = self.values_of(&mut select.block, keys.iter().map(|(_, key)| key))?;
+        select.group_by(&values);
+        let mut meanings = BTreeMap::from_iter(keys.iter().map(|(id, _)| *id).zip(values));
+        for (id, measure) in measures {
+            self.check_order_of(measure, input)?;
+            let measure = self.lower_measure(&mut select.block, measure)?;
+            meanings.insert(*id, select.measure(&measure)?);
         }
-        if let Expr::Subquery(subquery)
-        | Expr::Exists { subquery, .. }
-        | Expr::InSubquery { subquery, .. } = expr
-        {
-            tree::substitute(subquery, |outer| Some(self.column(outer.expr())));
+        let of_group = |expr: &Expr| expr.substitute(&mut |id, _| meanings[&id].clone());
+        select.having = Expr::connect(Operator::And, having.iter().map(of_group).collect());
+        for output in &mut select.outputs {
+            output.expr = of_group(&output.expr);
         }
-        tree::operands(expr, |operand| self.read(operand))
+        Ok(select)
     }
 
-    fn column(&mut self, value: Expr) -> Expr {
-        let known = self.columns.iter().position(|(_, known)| *known == value);
-        let at = known.unwrap_or_else(|| {
-            let is_taken = |name: &str| self.columns.iter().any(|(taken, _)| taken == name);
-            let name = unique(syntax::output_name(&value), is_taken);
-            self.columns.push((name, value));
-            self.columns.len() - 1
-        });
-        Reference::new(&self.name, &self.columns[at].0).expr()
+    /// The first row of `input` for each value of `keys`. That is a grouping if the keys decide the outputs.
+    pub(super) fn distinct(
+        &mut self,
+        input: &Plan,
+        keys: &[Expr],
+        mut outputs: Vec<Named>,
+    ) -> Result<Select> {
+        let formulas =
+            Option::<Vec<_>>::from_iter(outputs.iter().map(|it| over_keys(&it.expr, keys)));
+        let Some(formulas) = formulas.filter(|_| !matches!(input, Plan::Sort { .. })) else {
+            return self.distinct_on(input, keys, outputs);
+        };
+        let listed = keys.iter().map(|key| self.named(key.clone())).collect();
+        let mut select = self.select(input, listed)?;
+        let mut values = select.values();
+        let rows_differ =
+            select.shape != Shape::Bag && select.keys.iter().all(|key| values.contains(key));
+        if !rows_differ {
+            if select.shape != Shape::Bag {
+                select = self.stored(select)?;
+                values = select.values();
+            }
+            select.group_by(&values);
+        }
+        for (output, formula) in outputs.iter_mut().zip(formulas) {
+            output.expr = formula.substitute(&mut |key, _| values[key].clone());
+        }
+        Ok(Select { outputs, ..select })
+    }
+}
+
+/// `expr` over a row of the `keys`, if it reads no column except through them.
+fn over_keys(expr: &Expr, keys: &[Expr]) -> Option<Expr> {
+    crate::effort::spend(|| crate::effort::COMPARISON * keys.len());
+    match (expr, keys.iter().position(|key| key == expr)) {
+        (Expr::Literal(..), _) => Some(expr.clone()),
+        (_, Some(key)) => Some(Expr::Column(key, expr.ty())),
+        (Expr::Column(..), None) => None,
+        (Expr::Call(operator, args, ty), None) => {
+            let args = args.iter().map(|arg| over_keys(arg, keys));
+            Some(Expr::Call(*operator, args.collect::<Option<_>>()?, *ty))
+        }
     }
 }

@@ -1,208 +1,305 @@
-//! Rewrites a view's query into what the compiler takes: one SELECT over an inner join.
+//! Lowers the typed plan of a view's query to what the compiler takes: SELECTs over inner joins.
 //!
-//! What cannot be part of that join becomes a view of its own, called an *inner view*, which the
-//! query then reads like any other. The inner views of `v` are named `v#1`, `v#2` and so on, and are
-//! dropped with it. Each rule has a file, and [`Lowering::query`] gives their order.
+//! What cannot be part of one join becomes a view of its own, called an *inner view*, which is then
+//! read like any other. The inner views of `v` are named `v#1`, `v#2` and so on, and are dropped with it.
 //!
-//! A rule turns SQL into SQL, since a view is defined by its text. It may write any construct that
-//! another rule removes, provided that it lowers the result again. No rule changes a query that has
-//! been lowered already.
+//! The plan is the one that a read of the same query would start from, so every name has been resolved
+//! and every cast made. A column's id means the same wherever it stands, so a rule may move an
+//! expression anywhere. [`Lowering::select`] chooses the rule for each operator.
 
+mod aggregates;
+mod block;
+mod clock;
 mod correlated;
 mod first_rows;
 mod from;
-mod grouping_sets;
 mod groups;
-mod inner_order;
-mod joins;
+mod inner;
 mod lookups;
-mod names;
+mod ordered;
 mod rank_bounds;
 mod sets;
-mod split;
 mod subqueries;
-mod tree;
+mod totals;
+mod unnest;
 mod windows;
-mod with;
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use sqlparser::ast::{self, SetExpr};
+use sqlparser::ast;
 
-pub(crate) use self::tree::{computes, is_window, returns_set};
-use crate::bind::check_lists_of_view;
+use self::block::Select;
+use self::rank_bounds::RankBounds;
+use crate::bind::{BoundView, Label, NOW, Named, bind_view};
 use crate::catalog::Names;
-use crate::catalog::Steps;
 use crate::compile::Bound;
-use crate::{Catalog, Column, Lowered, OnError, SqlError, Type, View, ViewOptions, syntax, tokens};
+use crate::plan::{ColumnId, Computation, Computed, ComputedColumns, Plan, reads};
+use crate::{Catalog, Expr, Operator, SqlError, Stream, Type, Value, View, effort, syntax};
 
-const MAX_INNER_VIEWS: usize = 64;
-
-/// How many queries may be in the midst of being lowered, one inside another.
+/// How many SELECTs may be in the midst of being lowered, one inside another.
 const MAX_DEPTH: usize = 100;
 
-/// Rules copy parts of a query, and each copy is lowered. This many bytes of SQL may be, in all.
-const MAX_WORK: usize = 4 << 20;
+/// Rules copy parts of a plan, and each copy is lowered. This many operators may be, in all.
+const MAX_WORK: usize = 100_000;
 
-/// The rewriting of one view's query.
+/// Each full join copies its sides, and needs several inner views.
+const MAX_FULL_JOINS: usize = 6;
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+/// A query that has been lowered.
+pub(crate) struct Family {
+    /// The last SELECT.
+    pub own: Bound,
+    /// Each comes after those that it reads, and with what it was compiled from.
+    pub inner: Vec<(Arc<View>, Bound)>,
+    /// The ids of the plain views that the query uses.
+    pub plain_views: Vec<u64>,
+}
+
+/// The lowering of one view's query.
 struct Lowering<'a> {
-    /// Gains each inner view as soon as a rule asks for it.
-    catalog: &'a mut Catalog,
+    catalog: &'a Catalog,
     view: &'a str,
-    options: ViewOptions,
-    /// Each inner view, after the text of its query.
-    inner: Vec<(String, Arc<View>)>,
+    is_new: bool,
+    computed: ComputedColumns,
+    labels: BTreeMap<ColumnId, Label>,
+    /// The type of each column that anything reads.
+    types: BTreeMap<ColumnId, Type>,
+    next_column: ColumnId,
+    ranks: RankBounds,
+    /// A relation that the query reads. Rows that come from none are computed beside it.
+    anchor: Option<Arc<Stream>>,
+    inner: Vec<(Arc<View>, Bound)>,
     depth: usize,
     /// How much of [`MAX_WORK`] has been done.
     work: usize,
 }
 
-/// Rewrites the query of a new view, and adds its inner views to `catalog` with that view's
-/// `options`. `None` if the query needs no rewriting. An error may leave inner views behind.
+/// Lowers the query of the view with this name. New inner views take the catalog's next ids.
 ///
 /// Only a query that `is_new` is refused for relying on an inner order. A view that has one already
 /// must not keep its source from being replaced.
 pub(crate) fn lower(
-    catalog: &mut Catalog,
+    catalog: &Catalog,
     view: &str,
-    options: ViewOptions,
-    query: &mut ast::Query,
+    query: &ast::Query,
     is_new: bool,
-) -> Result<Option<Lowered>, SqlError> {
-    let written = query.clone();
+) -> Result<Family> {
+    lower_plan(
+        catalog,
+        view,
+        bind_view(&Names::new(catalog), query)?,
+        is_new,
+    )
+}
+
+/// The same for a query that has been bound.
+pub(crate) fn lower_plan(
+    catalog: &Catalog,
+    view: &str,
+    query: BoundView,
+    is_new: bool,
+) -> Result<Family> {
+    let BoundView {
+        plan,
+        outputs,
+        computed,
+        labels,
+        width,
+        plain_views,
+    } = query;
+    syntax::refuse([(outputs.is_empty(), "an empty select list")])?;
     let mut lowering = Lowering {
         catalog,
         view,
-        options,
+        is_new,
+        computed: ComputedColumns::new(),
+        labels,
+        types: BTreeMap::new(),
+        next_column: width,
+        ranks: RankBounds::default(),
+        anchor: None,
         inner: Vec::new(),
         depth: 0,
         work: 0,
     };
-    let plain_views = with::expand(&mut lowering, query)?;
-    let expanded = query.clone();
-    lowering.query(query)?;
-    if is_new {
-        inner_order::check(&expanded)?;
-    }
-    if *query == written {
-        return Ok(None);
-    }
-    check_lists_of_view(&Names::new(lowering.catalog), &expanded)?;
-    let inner = lowering.inner.iter();
-    Ok(Some(Lowered {
-        query: printed(query)?,
-        inner_views: inner.map(|(_, view)| view.name.clone()).collect(),
+    lowering.survey(&plan, &outputs, &computed)?;
+    lowering.computed = computed;
+    let own = lowering.select(&plan, outputs)?.bound()?;
+    Ok(Family {
+        own,
+        inner: lowering.inner,
         plain_views,
-    }))
+    })
 }
 
 impl Lowering<'_> {
-    /// Lowers a query that has no WITH, and reads no column of a query around it.
-    fn query(&mut self, query: &mut ast::Query) -> Result<(), SqlError> {
-        self.work += query.to_string().len();
+    /// Notes what the rules need to know of the whole query.
+    fn survey(&mut self, plan: &Plan, outputs: &[Named], computed: &ComputedColumns) -> Result<()> {
+        let plans = Vec::from_iter(computed.values().filter_map(Computed::plan).chain([plan]));
+        let nodes = Vec::from_iter(plans.iter().flat_map(|plan| plan.nodes()));
+        let mut exprs = Vec::from_iter(outputs.iter().map(|output| &output.expr));
+        exprs.extend(nodes.iter().flat_map(|node| node.expressions()));
+        for column in computed.values() {
+            exprs.extend(column.args.iter().map(|(_, arg)| arg));
+            if let Computation::Subquery(_, quantifier) = &column.kind {
+                exprs.extend(quantifier.expressions());
+            }
+        }
+        let parts = exprs.into_iter().flat_map(Expr::nodes);
+        self.types
+            .extend(parts.filter_map(|it| Some((it.as_column()?, it.ty()))));
+        if nodes.iter().any(|node| matches!(node, Plan::Window { .. })) {
+            plans.iter().for_each(|plan| self.ranks.find(plan));
+        }
+        let streams = nodes.iter().filter_map(|node| match node {
+            Plan::Scan { source, .. } => self.stream(source).ok(),
+            _ => None,
+        });
+        self.anchor =
+            streams.min_by_key(|it| (!it.is_signed, it.retention_micros.is_some(), it.id));
+        let full_joins = nodes
+            .iter()
+            .filter(|node| matches!(node, Plan::FullJoin { .. }));
+        let what = format!("a view with more than {MAX_FULL_JOINS} full joins");
+        syntax::refuse([(full_joins.count() > MAX_FULL_JOINS, what.as_str())])
+    }
+
+    /// The `outputs` of each row of `plan`, which reads no column of a query around it.
+    fn select(&mut self, plan: &Plan, outputs: Vec<Named>) -> Result<Select> {
+        let operators = plan.nodes().count();
+        effort::spend(|| effort::COPY * operators);
+        self.work += operators;
         if self.depth == MAX_DEPTH || self.work > MAX_WORK {
             return Err(SqlError::too_complex());
         }
         self.depth += 1;
-        rank_bounds::push_down(query);
-        // These two are never inlined, or their large frames would be on the stack at every level.
-        if !(self.first_rows(query)? || self.windows(query)?) {
-            self.rows(query)?;
-        }
+        let select = match unsorted(plan) {
+            Plan::Limit {
+                input,
+                limit,
+                offset,
+                with_ties,
+            } => self.limit(input, outputs, (*limit, *offset), *with_ties),
+            Plan::Distinct { input, keys } => self.distinct(input, keys, outputs),
+            Plan::Filter { input, conditions } if !from::is_flat(plan) => {
+                self.groups(input, conditions, outputs)
+            }
+            plan @ Plan::Aggregate { .. } => self.groups(plan, &[], outputs),
+            plan @ Plan::Window { .. } => self.windows(plan, outputs),
+            Plan::Set {
+                operator,
+                branches,
+                columns,
+            } if !self.any_needs_lookup(&outputs) => {
+                self.set_operation(*operator, branches, columns, outputs)
+            }
+            plan => self.rows(plan, outputs),
+        };
         self.depth -= 1;
-        Ok(())
+        select
     }
 
-    /// The same for a query that has no clause which works on its finished rows.
-    fn rows(&mut self, query: &mut ast::Query) -> Result<(), SqlError> {
-        self.set_operations(query)?;
-        self.grouping_sets(query)?;
-        self.outer_joins_and_subqueries(query)?;
-        if let SetExpr::Query(inner) = &mut *query.body {
-            self.query(inner)?;
-        }
-        self.subqueries_in_from(query)
+    fn new_column(&mut self, ty: Type) -> ColumnId {
+        self.types.insert(self.next_column, ty);
+        self.next_column += 1;
+        self.next_column - 1
     }
 
-    /// The names and types of the columns of a query that has been lowered.
-    fn columns(&self, query: &ast::Query) -> Result<Vec<Column>, SqlError> {
-        Ok(Bound::new(self.catalog, query)?.columns())
+    /// A column that something reads.
+    fn column(&self, id: ColumnId) -> Expr {
+        Expr::Column(id, self.types[&id])
     }
 
-    /// The type of a qualified expression over some of these `relations`, if it can be told from them
-    /// alone. This creates no inner view.
-    fn type_of(
-        &mut self,
-        expr: &ast::Expr,
-        relations: &[(String, ast::TableFactor)],
-    ) -> Option<Type> {
-        Some(self.column_of(expr, relations)?.ty)
+    /// `expr`, under the name of the first column in it that has one.
+    fn named(&self, expr: Expr) -> Named {
+        let label = expr
+            .columns()
+            .into_iter()
+            .find_map(|id| self.labels.get(&id));
+        Named::new(label.map_or("value", |it| &it.column), expr)
     }
 
-    fn column_of(
-        &mut self,
-        expr: &ast::Expr,
-        relations: &[(String, ast::TableFactor)],
-    ) -> Option<Column> {
-        let read = tree::references(expr);
-        let is_read = |(name, _): &&(String, _)| read.iter().any(|it| it.relation == *name);
-        let from = tree::list(relations.iter().filter(is_read).map(|(_, factor)| factor));
-        let mut query = parse(&format!("SELECT {expr} FROM {from}")).ok()?;
-        let mut trial = Lowering {
-            catalog: &mut self.catalog.clone(),
-            inner: self.inner.clone(),
-            ..*self
-        };
-        let columns = trial.query(&mut query).and_then(|()| trial.columns(&query));
-        self.work = trial.work;
-        columns.ok()?.into_iter().next()
+    /// The name of the first relation that `plan` reads.
+    fn relation_name(&self, plan: &Plan) -> String {
+        let label = plan
+            .defined()
+            .into_iter()
+            .find_map(|id| self.labels.get(&id));
+        label.map_or("subquery", |it| &it.relation).to_owned()
     }
 
-    /// The inner view of a query that has been lowered. Equal queries share one. Its columns are the
-    /// query's, with a number after any name that is repeated.
-    fn inner_view(&mut self, query: &ast::Query) -> Result<Arc<View>, SqlError> {
-        let text = printed(query)?;
-        if let Some((_, view)) = self.inner.iter().find(|(known, _)| *known == text) {
-            return Ok(view.clone());
-        }
-        let what = format!("a view that needs more than {MAX_INNER_VIEWS} inner views");
-        syntax::refuse([(self.inner.len() == MAX_INNER_VIEWS, what.as_str())])?;
-        let names = tree::distinct_names(self.columns(query)?.into_iter().map(|it| it.name));
-        let name = format!("{}#{}", self.view, self.inner.len() + 1);
-        let sql = format!(
-            "CREATE MATERIALIZED VIEW {} ({}) AS {text}",
-            quoted(&name),
-            tree::name_list(&names)
-        );
-        // Errors are passed on, so that the outer view's policy decides about them.
-        let options = ViewOptions {
-            on_error: OnError::Fail,
-            ..self.options
-        };
-        let view = self.catalog.add_inner_view(&name, sql, options)?;
-        self.inner.push((text, view.clone()));
-        Ok(view)
+    /// The columns that decide the values of `exprs`.
+    fn reads<'e>(&self, exprs: impl IntoIterator<Item = &'e Expr>) -> BTreeSet<ColumnId> {
+        let all = exprs
+            .into_iter()
+            .flat_map(|expr| reads(expr, &self.computed));
+        all.filter(|id| *id != NOW).collect()
+    }
+
+    /// The columns that `plan` and its `outputs` read from outside it.
+    fn outer(&self, plan: &Plan, outputs: &[Named]) -> BTreeSet<ColumnId> {
+        let own = plan.nodes().flat_map(Plan::expressions);
+        let read = self.reads(own.chain(outputs.iter().map(|it| &it.expr)));
+        effort::spend(|| effort::COPY * read.len());
+        &read - &plan.defined()
+    }
+
+    /// Whether `expr` has a subquery, or reads the clock.
+    fn needs_lookup(&self, expr: &Expr) -> bool {
+        (expr.nodes().filter_map(Expr::as_column))
+            .any(|id| id == NOW || self.computed.contains_key(&id))
+    }
+
+    fn any_needs_lookup(&self, outputs: &[Named]) -> bool {
+        outputs.iter().any(|it| self.needs_lookup(&it.expr))
     }
 }
 
-/// Parses a query that a rule has written.
-pub(crate) fn parse(sql: &str) -> Result<ast::Query, SqlError> {
-    let source = tokens::split(sql)?.into_iter().next();
-    let source = source.ok_or_else(|| SqlError::internal("a rewritten query is empty"))?;
-    source.parse(|parser| Ok(*parser.parse_query()?))
+/// A view has no order, so a sort matters only to the operator directly above it.
+fn unsorted(mut plan: &Plan) -> &Plan {
+    while let Plan::Sort { input, .. } = plan {
+        plan = input;
+    }
+    plan
 }
 
-/// The text of a query, provided that it parses to the same query again.
-pub(crate) fn printed(query: &ast::Query) -> Result<String, SqlError> {
-    let text = query.to_string();
-    match parse(&text) {
-        Ok(again) if again == *query => Ok(text),
-        Err(error) if error.code == SqlError::too_complex().code => Err(error),
-        _ => Err(SqlError::unsupported(format_args!("the query {text}"))),
+fn boolean(value: bool) -> Expr {
+    Expr::Literal(Value::Boolean(value), Type::Boolean)
+}
+
+fn bigint(value: i64) -> Expr {
+    Expr::Literal(Value::Int(value), Type::BigInt)
+}
+
+fn null(ty: Type) -> Expr {
+    Expr::Literal(Value::Null, ty)
+}
+
+fn is_null(expr: Expr) -> Expr {
+    Expr::test(Operator::IsNull, vec![expr])
+}
+
+fn not(expr: Expr) -> Expr {
+    match expr {
+        Expr::Call(Operator::Not, mut args, _) => args.remove(0),
+        other => other.negated_if(true),
     }
 }
 
-/// A name that stands for itself, whatever its characters.
-pub(crate) fn quoted(name: &str) -> ast::Ident {
-    ast::Ident::with_quote('"', name)
+/// `IS NOT DISTINCT FROM`.
+fn is_same(left: Expr, right: Expr) -> Expr {
+    not(Expr::test(Operator::IsDistinctFrom, vec![left, right]))
+}
+
+fn compare(left: Expr, comparison: crate::Comparison, right: Expr) -> Expr {
+    Expr::test(Operator::Compare(comparison), vec![left, right])
+}
+
+/// `value` where `condition` is true, and NULL elsewhere.
+fn when(condition: Expr, value: Expr) -> Expr {
+    let ty = value.ty();
+    Expr::call(Operator::Case, vec![condition, value, null(ty)], ty)
 }

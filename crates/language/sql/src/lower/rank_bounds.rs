@@ -1,174 +1,116 @@
-//! Finds a condition such as `WHERE n <= 10`, where `n` is a subquery's `row_number()`, and tells the
-//! subquery that it need compute no later rank. That is written as its QUALIFY clause.
+//! Finds a condition such as `WHERE n <= 10`, where `n` is a subquery's `row_number()`, so that the
+//! subquery need compute no later rank.
 //!
 //! The condition stays where it was. It is never true of NULL, so the rows that an outer join makes in
 //! place of those that the subquery no longer has are rejected too.
 
-use std::convert::Infallible;
-use std::ops::ControlFlow;
+use std::collections::BTreeMap;
 
-use sqlparser::ast::{
-    self, BinaryOperator, JoinConstraint, JoinOperator, SetExpr, TableFactor, VisitorMut,
-};
+use super::bigint;
+use crate::plan::{ColumnId, JoinKind, Plan};
+use crate::{Comparison, Expr, Operator, Type, Value};
 
-use super::split::{item_expr, item_name};
-use super::windows::write_out_named_windows;
-use crate::bind::Binder;
-use crate::compile::rank_call;
-use crate::{Type, Value, syntax, walk};
+/// For the column of a window function, the greatest value that is wanted, and how many rows are skipped.
+#[derive(Default)]
+pub(super) struct RankBounds(pub BTreeMap<ColumnId, (u64, u64)>);
 
-/// Does so throughout `query`.
-pub(super) fn push_down(query: &mut ast::Query) {
-    let ControlFlow::Continue(()) = walk::nodes_mut(query, &mut PushDown);
-}
+/// Numbers that some columns do not exceed in any row that is kept.
+type Limits = BTreeMap<ColumnId, i64>;
 
-struct PushDown;
+impl RankBounds {
+    pub fn find(&mut self, plan: &Plan) {
+        self.descend(plan, Limits::new());
+    }
 
-impl VisitorMut for PushDown {
-    type Break = Infallible;
-
-    fn post_visit_select(&mut self, select: &mut ast::Select) -> ControlFlow<Infallible> {
-        write_out_named_windows(select);
-        for table in &mut select.from {
-            bound_joined(table, &Vec::from_iter(&select.selection));
+    fn descend(&mut self, plan: &Plan, mut limits: Limits) {
+        match plan {
+            Plan::Filter { conditions, .. } => narrow(&mut limits, conditions),
+            Plan::Join {
+                kind: JoinKind::Inner,
+                right,
+                ..
+            } if let Plan::Filter { conditions, .. } = &**right => narrow(&mut limits, conditions),
+            Plan::Map { columns, .. } => {
+                for (id, expr) in columns {
+                    limits.extend(expr.as_column().zip(limits.get(id).copied()));
+                }
+            }
+            Plan::Window { input, window, .. } => {
+                for (id, _) in &window.calls {
+                    self.0.extend(
+                        limits
+                            .get(id)
+                            .map(|limit| (*id, ((*limit).max(0) as u64, 0))),
+                    );
+                }
+                // A window sees all the rows of its SELECT.
+                if !matches!(**input, Plan::Window { .. }) {
+                    limits.clear();
+                }
+            }
+            Plan::Join { .. } | Plan::FullJoin { .. } | Plan::Sort { .. } => {}
+            _ => limits.clear(),
         }
-        ControlFlow::Continue(())
+        for input in plan.inputs() {
+            self.descend(input, limits.clone());
+        }
     }
 }
 
-/// `conditions` hold of every row that is kept of this join.
-fn bound_joined(table: &mut ast::TableWithJoins, conditions: &[&ast::Expr]) {
-    let mut conditions = conditions.to_vec();
-    for ast::Join {
-        relation,
-        join_operator,
-        ..
-    } in table.joins.iter_mut().rev()
-    {
-        use JoinOperator::{Inner, Join, Left, LeftOuter};
-        let mut own = None;
-        match &*join_operator {
-            Join(JoinConstraint::On(on)) | Inner(JoinConstraint::On(on)) => conditions.push(on),
-            Left(JoinConstraint::On(on)) | LeftOuter(JoinConstraint::On(on)) => own = Some(on),
-            _ => {}
-        }
-        bound_factor(
-            relation,
-            &Vec::from_iter(conditions.iter().copied().chain(own)),
-        );
-    }
-    bound_factor(&mut table.relation, &conditions);
-}
-
-fn bound_factor(factor: &mut TableFactor, conditions: &[&ast::Expr]) {
-    match factor {
-        TableFactor::NestedJoin {
-            table_with_joins,
-            alias: None,
-        } => bound_joined(table_with_joins, conditions),
-        TableFactor::Derived {
-            subquery, alias, ..
-        } if !syntax::is_limited(subquery) => {
-            if let SetExpr::Select(select) = &mut *subquery.body
-                && select.qualify.is_none()
-                && matches!(select.distinct, None | Some(ast::Distinct::All))
-            {
-                select.qualify = qualify(select, alias.as_ref(), conditions);
+fn narrow(limits: &mut Limits, conditions: &[Expr]) {
+    for condition in conditions {
+        for id in condition.columns() {
+            if let Some(limit) = greatest(condition, id) {
+                limits
+                    .entry(id)
+                    .and_modify(|known| *known = limit.min(*known))
+                    .or_insert(limit);
             }
         }
-        _ => {}
     }
 }
 
-/// The bound that `conditions` put on the first of a subquery's ranks that has one.
-fn qualify(
-    select: &ast::Select,
-    alias: Option<&ast::TableAlias>,
-    conditions: &[&ast::Expr],
-) -> Option<ast::Expr> {
-    let renamed = alias.map_or(&[][..], |alias| &alias.columns);
-    select.projection.iter().enumerate().find_map(|(at, item)| {
-        let call = syntax::unnested(item_expr(item)?);
-        rank_call(call)?;
-        let is_placed = select.projection[..at]
-            .iter()
-            .all(|it| item_expr(it).is_some());
-        let name = match renamed.get(at) {
-            // After a `*` its position, and so its new name, is not known.
-            _ if !renamed.is_empty() && !is_placed => return None,
-            Some(column) => syntax::name(&column.name),
-            None => item_name(item)?,
-        };
-        let is_rank = |expr: &ast::Expr| match syntax::unnested(expr) {
-            ast::Expr::Identifier(column) => syntax::name(column) == name,
-            ast::Expr::CompoundIdentifier(parts) => matches!((&parts[..], alias),
-                ([relation, column], Some(alias))
-                    if syntax::name(relation) == syntax::name(&alias.name)
-                        && syntax::name(column) == name),
-            _ => false,
-        };
-        let limits = conditions.iter().filter_map(|it| greatest(it, &is_rank));
-        let limit = limits.min()?.max(0).to_string();
-        Some(ast::Expr::BinaryOp {
-            left: Box::new(call.clone()),
-            op: BinaryOperator::LtEq,
-            right: Box::new(ast::Expr::value(ast::Value::Number(limit, false))),
-        })
-    })
-}
-
-/// Whether `whole` is at least `bound`, which may have more digits than a double.
-fn is_reached(bound: &ast::Expr, whole: i64) -> bool {
-    let test = ast::Expr::BinaryOp {
-        left: Box::new(ast::Expr::value(ast::Value::Number(
-            whole.max(0).to_string(),
-            false,
-        ))),
-        op: BinaryOperator::GtEq,
-        right: Box::new(bound.clone()),
+/// A number that the BIGINT column `rank` does not exceed wherever `condition` is true.
+fn greatest(condition: &Expr, rank: ColumnId) -> Option<i64> {
+    use Comparison::{Equal, Greater, GreaterOrEqual, Less, LessOrEqual};
+    let is_rank = |expr: &Expr| match expr {
+        Expr::Call(Operator::Cast, args, ty) if ty.is_exact() || *ty == Type::Double => {
+            args[0] == Expr::Column(rank, Type::BigInt)
+        }
+        _ => *expr == Expr::Column(rank, Type::BigInt),
     };
-    matches!(
-        Binder::constant(&test, Type::Boolean, "WHERE"),
-        Ok(Value::Boolean(true))
-    )
-}
-
-/// A number that the rank does not exceed wherever `condition` is true.
-fn greatest(condition: &ast::Expr, is_rank: &dyn Fn(&ast::Expr) -> bool) -> Option<i64> {
-    use BinaryOperator::{And, Eq, Gt, GtEq, Lt, LtEq, Or};
-    // The greatest whole number that is at most, or that is less than, a constant.
-    let below = |expr, is_strict| match Binder::constant(expr, Type::Double, "WHERE") {
-        Ok(Value::Double(bound)) if bound.abs() < 1e15 => {
-            let whole = bound.floor() as i64;
-            Some(whole - i64::from(is_strict && is_reached(expr, whole)))
+    let floor = |expr: &Expr| match expr {
+        Expr::Literal(value, _)
+            if let Ok(Value::Double(bound)) = value.cast(Type::Double)
+                && bound.abs() < 1e15 =>
+        {
+            Some(bound.floor() as i64)
         }
         _ => None,
     };
-    match syntax::unnested(condition) {
-        ast::Expr::BinaryOp { left, op, right } => match op {
-            And => [left, right]
+    let Expr::Call(operator, args, _) = condition else {
+        return None;
+    };
+    let whole = match (operator, &args[..]) {
+        (Operator::And, _) => return args.iter().filter_map(|it| greatest(it, rank)).min(),
+        (Operator::Or, _) => {
+            return args
                 .iter()
-                .filter_map(|it| greatest(it, is_rank))
-                .min(),
-            Or => Some(greatest(left, is_rank)?.max(greatest(right, is_rank)?)),
-            Eq | Lt | LtEq if is_rank(left) => below(right, *op == Lt),
-            Eq | Gt | GtEq if is_rank(right) => below(left, *op == Gt),
-            _ => None,
-        },
-        ast::Expr::Between {
-            expr,
-            negated: false,
-            high,
-            ..
-        } if is_rank(expr) => below(high, false),
-        ast::Expr::InList {
-            expr,
-            list,
-            negated: false,
-        } if is_rank(expr) => {
-            let items = list.iter().map(|item| below(item, false));
-            Option::<Vec<_>>::from_iter(items)?.into_iter().max()
+                .try_fold(0, |most, it| Some(greatest(it, rank)?.max(most)));
         }
-        _ => None,
-    }
+        (Operator::In, [sought, items @ ..]) if is_rank(sought) => {
+            return items
+                .iter()
+                .try_fold(0, |most, it| Some(floor(it)?.max(most)));
+        }
+        (Operator::Compare(Equal | Less | LessOrEqual), [own, bound]) if is_rank(own) => {
+            floor(bound)?
+        }
+        (Operator::Compare(Equal | Greater | GreaterOrEqual), [bound, own]) if is_rank(own) => {
+            floor(bound)?
+        }
+        _ => return None,
+    };
+    let at_whole = condition.substitute(&mut |_, _| bigint(whole)).eval(&[]);
+    Some(whole - i64::from(at_whole == Ok(Value::Boolean(false))))
 }

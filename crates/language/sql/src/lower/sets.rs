@@ -1,129 +1,95 @@
-//! Lowers set operations to UNION ALL, which the compiler takes as [one alias](crate::union).
+//! Set operations. UNION ALL is [one source](crate::Branch), and the others are made of it.
 //!
 //! - An operand that does more than filter and compute over one relation becomes an inner view. So
 //!   does one that reads a stream, if another reads a view or a table.
-//! - UNION is the distinct rows of UNION ALL.
 //! - INTERSECT and EXCEPT mark each side's rows, unite them, and count each side in every group of
 //!   equal rows. The counts say whether the row is kept, and with ALL, how often.
 
-use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use super::{Lowering, parse, quoted};
-use crate::compile::is_derived_operand;
-use crate::{SqlError, syntax};
+use super::block::{Block, Select};
+use super::{Lowering, Result, bigint, boolean, compare, null};
+use crate::bind::{Named, check_size};
+use crate::compile::{Source, reads_now};
+use crate::plan::{self, ColumnId, Plan, SetOperator};
+use crate::{
+    Branch, Column, Comparison, Expr, Function, Operator, Shape, Stream, Type, position_or_push,
+    syntax,
+};
 
-/// A lowered operand.
-struct Operand {
-    body: SetExpr,
-    names: Vec<String>,
-    /// The outputs that were written without a type, each after its position. They must stay in the
-    /// operand's own select list, or they would become texts.
-    untyped: Vec<(usize, ast::Expr)>,
-}
-
-impl Operand {
-    /// Its select list, over a relation whose columns are named by [`numbered`].
-    fn outputs(&self) -> String {
-        let output = |(position, name): (usize, &String)| {
-            let untyped = self.untyped.iter().find(|(at, _)| *at == position);
-            let value = untyped.map_or_else(|| format!("c{position}"), |(_, it)| it.to_string());
-            format!("{value} AS {}", quoted(name))
-        };
-        Vec::from_iter(self.names.iter().enumerate().map(output)).join(", ")
-    }
-
-    /// Selects its outputs, and then `more`, from a relation that has its rows.
-    fn select_from(&self, relation: &str, more: &str) -> String {
-        let (outputs, columns) = (self.outputs(), numbered(self.names.len()));
-        format!("SELECT {outputs}{more} FROM {relation} AS operand ({columns})")
-    }
-}
+const MAX_BRANCHES: usize = 256;
 
 impl Lowering<'_> {
-    /// Lowers a query whose body is a set operation. It leaves either a bare UNION ALL that is
-    /// lowered, or a SELECT that is not yet.
-    pub(super) fn set_operations(&mut self, query: &mut ast::Query) -> Result<(), SqlError> {
-        while syntax::is_set_operation(&query.body)
-            && let SetExpr::Query(inner) = &*query.body
+    pub(super) fn set_operation(
+        &mut self,
+        operator: SetOperator,
+        branches: &[plan::Branch],
+        columns: &[ColumnId],
+        mut outputs: Vec<Named>,
+    ) -> Result<Select> {
+        let name = |id: &ColumnId| match outputs.iter().find(|it| it.expr.as_column() == Some(*id))
         {
-            query.body = inner.body.clone();
+            Some(output) => output.name.clone(),
+            None => "value".into(),
+        };
+        let read = self.reads(outputs.iter().map(|it| &it.expr));
+        let is_needed = |id: &ColumnId| operator != SetOperator::UnionAll || read.contains(id);
+        let (mut operands, mut is_all) = (Vec::new(), true);
+        for plan::Branch { plan, outputs } in branches {
+            let plan = match plan {
+                // Grouping the rows of both sides makes them distinct too.
+                Plan::Distinct { input, keys }
+                    if operator != SetOperator::UnionAll
+                        && operands.is_empty()
+                        && keys == outputs =>
+                {
+                    is_all = false;
+                    input
+                }
+                _ => plan,
+            };
+            let outputs = columns.iter().zip(outputs).filter(|(id, _)| is_needed(id));
+            let outputs = outputs.map(|(id, it)| Named::new(name(id), it.clone()));
+            operands.push(self.select(plan, outputs.collect())?);
         }
-        let SetExpr::SetOperation {
-            op,
-            set_quantifier,
-            left,
-            right,
-        } = &*query.body
-        else {
-            return Ok(());
+        let select = match operator {
+            SetOperator::UnionAll => self.union("union", operands)?,
+            _ => self.compare_sides(operator, is_all, operands)?,
         };
-        let is_all = match (op, set_quantifier) {
-            (SetOperator::Minus, _) => return Err(SqlError::unsupported(op)),
-            (_, SetQuantifier::All) => true,
-            (_, SetQuantifier::Distinct | SetQuantifier::None) => false,
-            _ => return Err(SqlError::unsupported(format_args!("{op} {set_quantifier}"))),
-        };
-        let lowered = match (op, is_all) {
-            (SetOperator::Union, true) if syntax::is_bare(query) => {
-                self.union_all(&syntax::union_operands(&query.body))?
-            }
-            (SetOperator::Union, true) => {
-                *syntax::select_all(syntax::query_of(*query.body.clone()))?.body
-            }
-            (SetOperator::Union, false) => {
-                let operands = united(&query.body).into_iter().map(ToString::to_string);
-                let all = Vec::from_iter(operands.map(|it| format!("({it})"))).join(" UNION ALL ");
-                *parse(&format!("SELECT DISTINCT * FROM ({all}) AS \"#all\""))?.body
-            }
-            _ => self.compare_sides(*op, is_all, left, right)?,
-        };
-        *query.body = lowered;
-        Ok(())
+        let values = BTreeMap::from_iter(
+            columns
+                .iter()
+                .filter(|id| is_needed(id))
+                .zip(select.values()),
+        );
+        for output in &mut outputs {
+            output.expr = output.expr.substitute(&mut |id, _| values[&id].clone());
+        }
+        Ok(Select { outputs, ..select })
     }
 
-    fn union_all(&mut self, written: &[&SetExpr]) -> Result<SetExpr, SqlError> {
-        let operands = written.iter().map(|body| self.operand(body));
-        let mut operands: Vec<_> = operands.collect::<Result<_, _>>()?;
-        let kinds = (operands.iter()).map(|it| is_derived_operand(self.catalog, &it.body));
-        let kinds = Vec::from_iter(kinds);
-        let are_logged = kinds.iter().all(|kind| *kind == Some(false));
-        for (operand, kind) in operands.iter_mut().zip(kinds) {
-            if !are_logged && kind != Some(true) {
-                self.read_from_inner_view(operand)?;
+    /// The rows of all the operands, as a bag over one source.
+    pub(super) fn union(&mut self, name: &str, operands: Vec<Select>) -> Result<Select> {
+        let are_logged = operands
+            .iter()
+            .all(|it| is_derived_operand(it) == Some(false));
+        let (mut all, mut block) = (Vec::new(), Block::default());
+        let columns = operands[0].outputs.iter().map(Named::column).collect();
+        for mut operand in operands {
+            if !are_logged && is_derived_operand(&operand) != Some(true) {
+                operand = self.stored(operand)?;
             }
+            all.extend(branches(
+                &operand.block.sources.0[0],
+                &operand.block.conditions,
+                &operand.values(),
+            )?);
+            let too_many = format!("a union of more than {MAX_BRANCHES} queries");
+            syntax::refuse([(all.len() > MAX_BRANCHES, too_many.as_str())])?;
         }
-        syntax::union_all(operands.into_iter().map(|it| it.body))
-    }
-
-    fn operand(&mut self, written: &SetExpr) -> Result<Operand, SqlError> {
-        let mut query = without_parentheses(written);
-        self.query(&mut query)?;
-        let names = self.columns(&query)?.into_iter().map(|column| column.name);
-        let names = Vec::from_iter(names);
-        let untyped = syntax::untyped_outputs(written, names.len()).into_iter();
-        let mut operand = Operand {
-            untyped: untyped.map(|(at, expr)| (at, expr.clone())).collect(),
-            body: match &*query.body {
-                SetExpr::Select(_) if syntax::is_bare(&query) => *query.body,
-                _ => SetExpr::Query(Box::new(query)),
-            },
-            names,
-        };
-        let width = operand.names.len();
-        if syntax::untyped_outputs(&operand.body, width).len() != operand.untyped.len() {
-            // Another rule has moved the select list into a subquery.
-            let mut query = parse(&operand.select_from(&format!("({})", operand.body), ""))?;
-            self.query(&mut query)?;
-            operand.body = *query.body;
-        }
-        Ok(operand)
-    }
-
-    fn read_from_inner_view(&mut self, operand: &mut Operand) -> Result<(), SqlError> {
-        let query = without_parentheses(&operand.body);
-        let view = quoted(&self.inner_view(&query)?.name).to_string();
-        operand.body = *parse(&operand.select_from(&view, ""))?.body;
-        Ok(())
+        let outputs = self.add_source(&mut block, name, union_of(columns, all)?)?;
+        Ok(Select::bag(block, outputs))
     }
 
     /// INTERSECT or EXCEPT.
@@ -131,73 +97,140 @@ impl Lowering<'_> {
         &mut self,
         operator: SetOperator,
         is_all: bool,
-        left: &SetExpr,
-        right: &SetExpr,
-    ) -> Result<SetExpr, SqlError> {
-        let (left, right) = (self.operand(left)?, self.operand(right)?);
-        if left.names.len() != right.names.len() {
-            let detail = format_args!("each {operator} query must have the same number of columns");
-            return Err(SqlError::syntax(detail));
+        mut sides: Vec<Select>,
+    ) -> Result<Select> {
+        for (own, side) in sides.iter_mut().enumerate() {
+            let mark = |at| {
+                if at == own {
+                    boolean(true)
+                } else {
+                    null(Type::Boolean)
+                }
+            };
+            side.outputs
+                .extend([Named::new("left", mark(0)), Named::new("right", mark(1))]);
         }
-        let marked = |side: &Operand, marks| side.select_from(&format!("({})", side.body), marks);
-        let columns = numbered(left.names.len());
-        let groups = format!(
-            "({} UNION ALL {}) AS sides ({columns}, l, r) GROUP BY {columns}",
-            marked(&left, ", true, NULL"),
-            marked(&right, ", NULL, true"),
-        );
-        let (is_kept, copies) = match (operator, is_all) {
-            (SetOperator::Intersect, _) => {
-                ("count(l) > 0 AND count(r) > 0", "least(count(l), count(r))")
+        let mut groups = self.union("sides", sides)?;
+        let marks = groups.outputs.split_off(groups.outputs.len() - 2);
+        groups.group_by(&groups.values());
+        let [left, right] =
+            [0, 1].map(|side| groups.call(Function::Count, marks[side].expr.clone()));
+        let exceeds = |count: &Expr, other| compare(count.clone(), Comparison::Greater, other);
+        let (is_kept, copies) = match operator {
+            SetOperator::IntersectAll => {
+                let in_both = vec![exceeds(&left, bigint(0)), exceeds(&right, bigint(0))];
+                (Expr::test(Operator::And, in_both), Operator::Least)
             }
-            (_, true) => ("count(l) > count(r)", "count(l) - count(r)"),
-            (_, false) => ("count(r) = 0", "1"),
-        };
-        let outputs = Operand {
-            untyped: Vec::new(),
-            ..left
-        }
-        .outputs();
-        let sql = match is_all {
-            false => format!("SELECT {outputs} FROM {groups} HAVING {is_kept}"),
-            true => format!(
-                "SELECT {outputs} FROM (SELECT {columns}, {copies} AS n FROM {groups} \
-                 HAVING {is_kept}) AS kept, generate_series(1, n) AS {}",
-                quoted(syntax::COPIES)
+            _ if is_all => (
+                exceeds(&left, right.clone()),
+                Operator::Arithmetic(crate::Arithmetic::Subtract),
+            ),
+            _ => (
+                compare(right.clone(), Comparison::Equal, bigint(0)),
+                Operator::Least,
             ),
         };
-        // ORDER BY may follow, and must not see the columns above.
-        Ok(*syntax::select_all(parse(&sql)?)?.body)
+        groups.having = Some(is_kept);
+        if !is_all {
+            return Ok(groups);
+        }
+        groups.outputs.push(Named::new(
+            "copies",
+            Expr::call(copies, vec![left, right], Type::BigInt),
+        ));
+        let mut kept = self.stored(groups)?;
+        let source = &mut kept.block.sources.0[0];
+        let copies = kept
+            .outputs
+            .pop()
+            .and_then(|it| source.localize(&it.expr).as_column());
+        let branch = Branch {
+            copies,
+            ..whole(&source.stream)
+        };
+        source.stream = union_of(source.stream.columns.clone(), vec![branch])?;
+        Ok(kept)
     }
 }
 
-fn without_parentheses(body: &SetExpr) -> ast::Query {
-    match body {
-        SetExpr::Query(inner) if syntax::is_bare(inner) => without_parentheses(&inner.body),
-        SetExpr::Query(inner) => *inner.clone(),
-        _ => syntax::query_of(body.clone()),
+/// Whether a SELECT reads derived rows, or `None` if it cannot be an operand as it is.
+fn is_derived_operand(select: &Select) -> Option<bool> {
+    let [source] = &select.block.sources.0[..] else {
+        return None;
+    };
+    let is_operand = select.shape == Shape::Bag
+        && !is_unnested(&source.stream)
+        && !select.block.conditions.iter().any(reads_now);
+    is_operand.then_some(source.stream.is_signed)
+}
+
+/// Whether some of a union's columns are items of arrays. Nothing can be computed from those in a branch.
+pub(super) fn is_unnested(stream: &Stream) -> bool {
+    stream.branches.iter().any(|it| !it.unnested.is_empty())
+}
+
+fn whole(stream: &Arc<Stream>) -> Branch {
+    let outputs = Named::columns(&stream.columns, 0)
+        .into_iter()
+        .map(|it| it.expr);
+    Branch {
+        stream: stream.clone(),
+        filter: None,
+        outputs: outputs.collect(),
+        copies: None,
+        unnested: Vec::new(),
     }
 }
 
-/// The operands of a chain of unions, with or without ALL.
-fn united(mut body: &SetExpr) -> Vec<&SetExpr> {
-    let mut operands = Vec::new();
-    while let SetExpr::SetOperation {
-        op: SetOperator::Union,
-        set_quantifier: SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None,
-        left,
-        right,
-    } = body
-    {
-        operands.push(&**right);
-        body = left;
+/// The branches that filter and compute over `source`. If that is a union itself, its columns are
+/// replaced by what each of its branches computes them from.
+pub(super) fn branches(
+    source: &Source,
+    conditions: &[Expr],
+    outputs: &[Expr],
+) -> Result<Vec<Branch>> {
+    let compose = |inner: &Branch| {
+        let composed = |expr: &Expr| {
+            let expr =
+                expr.substitute(&mut |id, _| inner.outputs[id - source.first_column].clone());
+            check_size([&expr]).map(|()| expr)
+        };
+        let earlier = inner.filter.iter().flat_map(Expr::conjuncts).cloned();
+        let filters = earlier.map(Ok).chain(conditions.iter().map(composed));
+        Ok(Branch {
+            filter: Expr::connect(Operator::And, filters.collect::<Result<_>>()?),
+            outputs: outputs.iter().map(composed).collect::<Result<_>>()?,
+            copies: inner.copies,
+            ..whole(&inner.stream)
+        })
+    };
+    match source.stream.is_union() {
+        true => source.stream.branches.iter().map(compose).collect(),
+        false => Ok(vec![compose(&whole(&source.stream))?]),
     }
-    operands.push(body);
-    operands.reverse();
-    operands
 }
 
-/// `c0, c1, ...`
-fn numbered(columns: usize) -> String {
-    Vec::from_iter((0..columns).map(|position| format!("c{position}"))).join(", ")
+/// The branches are all logged or all derived.
+pub(super) fn union_of(columns: Vec<Column>, branches: Vec<Branch>) -> Result<Arc<Stream>> {
+    check_size(branches.iter().flat_map(Branch::expressions))?;
+    let mut names = Vec::new();
+    for branch in &branches {
+        position_or_push(&mut names, branch.stream.name.as_str());
+    }
+    Ok(Arc::new(Stream {
+        id: 0,
+        name: names.join("+"),
+        columns,
+        lengths: Vec::new(),
+        mapping: Default::default(),
+        topic: None,
+        retention_micros: None,
+        is_signed: branches.iter().any(|it| it.stream.is_signed),
+        has_small_weights: (branches.iter())
+            .all(|it| it.stream.has_small_weights && it.copies.is_none()),
+        table: None,
+        sql: String::new(),
+        past: Default::default(),
+        branches,
+    }))
 }

@@ -1,410 +1,423 @@
 //! Subqueries in expressions. Each becomes one or two [lookups](super::lookups) that have at most one
 //! row for an outer row, and an expression over their columns.
 
-use sqlparser::ast::{self, BinaryOperator, Expr, SelectItem, SetExpr};
+use std::collections::BTreeMap;
 
-use super::correlated::{can_fail, drop_idle_limit};
-use super::lookups::{Block, Lookup, Need};
-use super::tree::{self, Reference, expression, list};
-use super::{parse, quoted};
-use crate::bind::{GREATEST, LEAST, ONE_ROW, row_fields};
-use crate::{SqlError, syntax};
+use super::block::Block;
+use super::lookups::{Lookup, Need};
+use super::{Lowering, Result, bigint, boolean, clock, compare, is_null, is_same, not, null, when};
+use crate::bind::{NOW, Named};
+use crate::plan::{ColumnId, Computation, Computed, Measure, Plan, Quantifier, Reducer};
+use crate::{Comparison, Expr, Function, Operator, SqlError, Type, Value};
 
 /// How much of an expression's value matters.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Place {
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Place {
     /// The row is dropped unless it is true.
     Required,
+    /// The row is dropped if it is NULL.
+    Compared,
     /// NULL and false come to the same.
     Test,
     Value,
 }
 
-impl Block<'_, '_> {
-    /// Lowers those of the block's conditions, and those of every other clause of `query`.
-    pub fn lower_subqueries(&mut self, query: &mut ast::Query) -> Result<(), SqlError> {
-        let pending = self.conditions.extract_if(.., |it| tree::has_subquery(it));
-        for mut condition in Vec::from_iter(pending) {
-            self.lower(&mut condition, Place::Required, &[])?;
-            self.conditions.push(condition);
-        }
-        let mut lower = |expr: &mut Expr| self.lower_value(expr, &[]);
-        tree::outermost(&mut tree::select_of(query)?.group_by, &mut lower)?;
-        tree::late_clauses(query, lower)
+impl Lowering<'_> {
+    /// An expression of the plan, lowered.
+    pub(super) fn value(&mut self, block: &mut Block, expr: &Expr) -> Result<Expr> {
+        self.lower(block, &block.inline(expr)?, Place::Value, &[])
     }
 
-    pub fn lower_value(&mut self, expr: &mut Expr, guards: &[Expr]) -> Result<(), SqlError> {
-        self.lower(expr, Place::Value, guards)
-    }
-
-    /// `expr` is evaluated only for rows of which all the `guards` are true.
-    fn lower(&mut self, expr: &mut Expr, place: Place, guards: &[Expr]) -> Result<(), SqlError> {
-        if !tree::has_subquery(expr) {
-            return Ok(());
-        }
-        // An output must stay equal to the GROUP BY key that it repeats.
-        let text = format!("{expr} {place:?} {}", list(guards));
-        if let Some((_, replacement)) = self.replaced.iter().find(|(known, _)| *known == text) {
-            *expr = replacement.clone();
-            return Ok(());
-        }
-        match self.replacement(expr, place, guards)? {
-            Some(replacement) => *expr = expression(&format!("({replacement})"))?,
-            None => self.lower_operands(expr, place, guards)?,
-        }
-        self.replaced.push((text, expr.clone()));
-        Ok(())
-    }
-
-    /// What to write for `expr`, if it is one of the forms that hold a subquery.
-    fn replacement(
+    pub(super) fn values_of<'e>(
         &mut self,
-        expr: &mut Expr,
+        block: &mut Block,
+        exprs: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Expr>> {
+        exprs
+            .into_iter()
+            .map(|expr| self.value(block, expr))
+            .collect()
+    }
+
+    /// Lowers an inlined expression, which is evaluated only for rows of which all the `guards` are true.
+    pub(super) fn lower(
+        &mut self,
+        block: &mut Block,
+        expr: &Expr,
         place: Place,
         guards: &[Expr],
-    ) -> Result<Option<String>, SqlError> {
-        let is_all = matches!(expr, Expr::AllOp { .. });
-        let (left, operator, query, is_all) = match expr {
-            Expr::Subquery(query) => return self.scalar(query, Need::Nothing, guards).map(Some),
-            Expr::Exists { subquery, negated } => {
-                let place = if *negated { Place::Value } else { place };
-                let found = self.exists(ast::Query::clone(subquery), place, guards)?;
-                return Ok(Some(if *negated {
-                    format!("NOT {found}")
-                } else {
-                    found
-                }));
-            }
-            Expr::InSubquery {
-                expr,
-                subquery,
-                negated: true,
-            } => (expr, BinaryOperator::NotEq, subquery, true),
-            Expr::InSubquery { expr, subquery, .. } => (expr, BinaryOperator::Eq, subquery, false),
-            Expr::AnyOp {
-                left,
-                compare_op,
-                right,
-                ..
-            }
-            | Expr::AllOp {
-                left,
-                compare_op,
-                right,
-            } => match &mut **right {
-                Expr::Subquery(query) => (left, compare_op.clone(), query, is_all),
-                _ => return Ok(None),
-            },
-            _ => return Ok(None),
-        };
-        let what = "comparing a window function with a subquery's rows";
-        syntax::refuse([(tree::contains(left, tree::is_window), what)])?;
-        self.lower_value(left, guards)?;
-        let rows = self.rows(ast::Query::clone(query), guards);
-        if row_fields(left).map_or(1, |fields| fields.len()) != rows.columns.len() {
-            return Err(SqlError::syntax("subquery has the wrong number of columns"));
-        }
-        // `x op ALL` is true unless `x op` is false for any row, also in three-valued logic.
-        Ok(Some(match opposite(&operator) {
-            Some(opposite) if is_all => {
-                format!("NOT ({})", self.any(left, &opposite, &rows, Place::Value)?)
-            }
-            Some(_) => self.any(left, &operator, &rows, place)?,
-            None => {
-                let test = format!("({left}) {operator} {}", rows.row());
-                match is_all {
-                    true => format!(
-                        "NOT ({})",
-                        self.any_row(&format!("NOT ({test})"), &rows, Place::Value)?
-                    ),
-                    false => self.any_row(&test, &rows, place)?,
-                }
-            }
-        }))
-    }
-
-    /// Lowers the operands, each under the guards that let the evaluation get to it.
-    fn lower_operands(
-        &mut self,
-        expr: &mut Expr,
-        place: Place,
-        guards: &[Expr],
-    ) -> Result<(), SqlError> {
-        let mut guards = guards.to_vec();
-        let (is_coalesce, is_of_rows) = (
-            tree::is_call_of(expr, "coalesce"),
-            tree::is_aggregate(expr) || tree::is_window(expr),
-        );
+    ) -> Result<Expr> {
         match expr {
-            Expr::Nested(inner) => self.lower(inner, place, &guards),
-            Expr::BinaryOp { left, op, right }
-                if matches!(op, BinaryOperator::And | BinaryOperator::Or) =>
-            {
-                let place = if place == Place::Value {
-                    place
-                } else {
-                    Place::Test
-                };
-                self.lower(left, place, &guards)?;
-                let decisive = *op == BinaryOperator::Or;
-                guard(&mut guards, format!("({left}) IS NOT {decisive}"))?;
-                self.lower(right, place, &guards)
-            }
-            // No comparison with NULL is true.
-            Expr::BinaryOp { left, op, right }
-                if place == Place::Required && opposite(op).is_some() =>
-            {
-                for side in [left, right] {
-                    if let Expr::Subquery(query) = syntax::unnested(side) {
-                        **side = expression(&self.scalar(query, Need::Value, &guards)?)?;
-                    }
-                    self.lower_value(side, &guards)?;
+            _ if !self.needs_lookup(expr) => Ok(expr.clone()),
+            Expr::Column(NOW, _) => Err(clock::misused()),
+            Expr::Column(id, ty) => {
+                let guards = if self.may_fail(expr) { guards } else { &[] };
+                let request = (expr.clone(), place, guards.to_vec());
+                if let Some((_, value)) =
+                    block.looked_up.iter().find(|(known, _)| *known == request)
+                {
+                    return Ok(value.clone());
                 }
-                Ok(())
+                let value = self.subquery(block, self.computed[id].clone(), *ty, place, guards)?;
+                block.looked_up.push((request, value.clone()));
+                Ok(value)
             }
-            Expr::Case {
-                operand,
-                conditions,
-                else_result,
-                ..
-            } => {
-                tree::outermost(operand, |operand| self.lower_value(operand, &guards))?;
-                for ast::CaseWhen { condition, result } in conditions {
-                    let place = operand.as_ref().map_or(Place::Test, |_| Place::Value);
-                    self.lower(condition, place, &guards)?;
-                    let test = match operand {
-                        Some(operand) => format!("({operand}) = ({condition})"),
-                        None => condition.to_string(),
-                    };
-                    let mut taken = guards.clone();
-                    guard(&mut taken, test.clone())?;
-                    self.lower_value(result, &taken)?;
-                    guard(&mut guards, format!("({test}) IS NOT TRUE"))?;
-                }
-                tree::outermost(else_result, |result| self.lower_value(result, &guards))
-            }
-            Expr::Function(call) if is_of_rows => {
-                guards.clear();
-                if let Some(filter) = &mut call.filter {
-                    self.lower(filter, Place::Test, &[])?;
-                    guard(&mut guards, filter.to_string())?;
-                }
-                tree::outermost(&mut call.args, |arg| self.lower_value(arg, &guards))?;
-                tree::operands(expr, |operand| self.lower_value(operand, &[]))
-            }
-            _ => tree::operands(expr, |operand| {
-                self.lower_value(operand, &guards)?;
-                match is_coalesce {
-                    true => guard(&mut guards, format!("({operand}) IS NULL")),
-                    false => Ok(()),
-                }
-            }),
+            _ if let Some(value) = self.look_up_recency(block, expr, guards)? => Ok(value),
+            Expr::Call(operator, args, ty) => Ok(Expr::call(
+                *operator,
+                self.lower_arguments(block, *operator, args, place, guards)?,
+                *ty,
+            )),
+            Expr::Literal(..) => Ok(expr.clone()),
         }
+    }
+
+    /// Lowers each argument under the guards that let the evaluation get to it.
+    fn lower_arguments(
+        &mut self,
+        block: &mut Block,
+        operator: Operator,
+        args: &[Expr],
+        place: Place,
+        guards: &[Expr],
+    ) -> Result<Vec<Expr>> {
+        let (mut lowered, mut guards) = (Vec::<Expr>::new(), guards.to_vec());
+        for (position, arg) in args.iter().enumerate() {
+            let is_when =
+                operator == Operator::Case && position % 2 == 0 && position + 1 < args.len();
+            let place = match (operator, place) {
+                (Operator::And | Operator::Or, Place::Required | Place::Test) => Place::Test,
+                (Operator::Compare(_), Place::Required)
+                | (Operator::Cast | Operator::Arithmetic(_), Place::Compared) => Place::Compared,
+                _ if is_when => Place::Test,
+                _ => Place::Value,
+            };
+            let value = self.lower(block, arg, place, &guards)?;
+            let is_not = |value: &Expr, truth| not(is_same(value.clone(), boolean(truth)));
+            match operator {
+                Operator::And | Operator::Or => {
+                    guards.push(is_not(&value, operator == Operator::Or))
+                }
+                Operator::Coalesce => guards.push(is_null(value.clone())),
+                Operator::Case if is_when => guards.push(value.clone()),
+                Operator::Case => guards
+                    .last_mut()
+                    .into_iter()
+                    .for_each(|taken| *taken = is_not(taken, true)),
+                _ => {}
+            }
+            lowered.push(value);
+        }
+        Ok(lowered)
+    }
+
+    fn subquery(
+        &mut self,
+        block: &mut Block,
+        column: Computed,
+        ty: Type,
+        place: Place,
+        guards: &[Expr],
+    ) -> Result<Expr> {
+        let Computation::Subquery(plan, quantifier) = column.kind else {
+            return Err(SqlError::unsupported("a function of the session in a view"));
+        };
+        let lookup = Lookup {
+            name: &self.relation_name(&plan),
+            need: Need::Nothing,
+            // PostgreSQL may compute a set that is the same for every row before it has seen any.
+            is_lazy: !guards.is_empty() || column.outer.iter().any(|id| *id != NOW),
+            guards,
+        };
+        let test = match quantifier {
+            Quantifier::Scalar(output) => {
+                return self.scalar(
+                    block,
+                    plan,
+                    output,
+                    place,
+                    Lookup {
+                        is_lazy: true,
+                        ..lookup
+                    },
+                );
+            }
+            Quantifier::Array(output) => {
+                return self.array(
+                    block,
+                    plan,
+                    output,
+                    ty,
+                    Lookup {
+                        is_lazy: true,
+                        ..lookup
+                    },
+                );
+            }
+            Quantifier::Exists => {
+                return self.found(block, without_idle_clauses(plan), None, place, lookup);
+            }
+            Quantifier::Any(test) => test,
+            Quantifier::In { sought, member } => compare(sought, Comparison::Equal, member),
+        };
+        let mut args = BTreeMap::new();
+        for (id, arg) in &column.args {
+            args.insert(
+                *id,
+                self.lower(block, &block.inline(arg)?, Place::Value, guards)?,
+            );
+        }
+        let mut columns = Vec::new();
+        let parts = test
+            .args()
+            .iter()
+            .map(|part| self.over_rows(part, &args, &mut columns));
+        let test = match test {
+            Expr::Call(operator, _, ty) => Expr::Call(operator, parts.collect(), ty),
+            _ => self.over_rows(&test, &args, &mut columns),
+        };
+        self.any(block, &plan.map(columns), test, place, lookup)
+    }
+
+    /// A part of a test with its `args` filled in, and with one of `columns` for each value of the subquery.
+    fn over_rows(
+        &mut self,
+        expr: &Expr,
+        args: &BTreeMap<ColumnId, Expr>,
+        columns: &mut Vec<(ColumnId, Expr)>,
+    ) -> Expr {
+        match expr {
+            Expr::Literal(..) => expr.clone(),
+            Expr::Column(id, _) if let Some(arg) = args.get(id) => arg.clone(),
+            Expr::Call(operator, parts, ty)
+                if expr.columns().iter().any(|id| args.contains_key(id)) =>
+            {
+                let parts = parts.iter().map(|part| self.over_rows(part, args, columns));
+                Expr::Call(*operator, parts.collect(), *ty)
+            }
+            _ => self.output(expr.clone(), columns),
+        }
+    }
+
+    /// Gives a value of a subquery's select list a column.
+    fn output(&mut self, value: Expr, columns: &mut Vec<(ColumnId, Expr)>) -> Expr {
+        let id = self.new_column(value.ty());
+        let label = value
+            .columns()
+            .iter()
+            .find_map(|it| self.labels.get(it))
+            .cloned();
+        self.labels.extend(label.map(|label| (id, label)));
+        columns.push((id, value));
+        self.column(id)
+    }
+
+    /// Some aggregates of all `rows`, and their columns.
+    fn totals<const N: usize>(&mut self, rows: Plan, measures: [Measure; N]) -> (Plan, [Expr; N]) {
+        let measures = measures.map(|measure| (self.new_column(measure.ty), measure));
+        let columns = measures.each_ref().map(|(id, _)| self.column(*id));
+        (
+            Plan::Aggregate {
+                input: Box::new(rows),
+                keys: Vec::new(),
+                measures: measures.into(),
+            },
+            columns,
+        )
+    }
+
+    fn look_up_one(
+        &mut self,
+        block: &mut Block,
+        plan: Plan,
+        output: Expr,
+        lookup: Lookup,
+    ) -> Result<Expr> {
+        let outputs = vec![self.named(output)];
+        Ok(self.look_up(block, plan, outputs, lookup)?.remove(0))
     }
 
     fn scalar(
         &mut self,
-        query: &ast::Query,
-        need: Need,
-        guards: &[Expr],
-    ) -> Result<String, SqlError> {
-        let rows = self.rows(query.clone(), guards);
-        let [value] = &rows.columns[..] else {
-            return Err(SqlError::syntax("subquery must return only one column"));
-        };
-        let lookup = Lookup {
-            need,
-            is_lazy: true,
-            ..rows.lookup()
-        };
-        let query = match tree::is_total(query) {
-            true => query.clone(),
-            false => parse(&format!(
-                "SELECT CASE WHEN {}(count(*) > 1) THEN {}({value}) END FROM {}",
-                quoted(ONE_ROW),
-                quoted(LEAST),
-                rows.factor()
-            ))?,
-        };
-        Ok(list(self.look_up(query, lookup)?))
-    }
-
-    fn exists(
-        &mut self,
-        mut query: ast::Query,
+        block: &mut Block,
+        plan: Plan,
+        output: Expr,
         place: Place,
-        guards: &[Expr],
-    ) -> Result<String, SqlError> {
-        drop_idle_limit(&mut query)?;
-        // PostgreSQL does not compute the outputs either.
-        if !syntax::is_limited(&query)
-            && !tree::is_total(&query)
-            && let SetExpr::Select(select) = &mut *query.body
-        {
-            select.projection = vec![SelectItem::UnnamedExpr(expression("true")?)];
-            select.distinct = None;
+        mut lookup: Lookup,
+    ) -> Result<Expr> {
+        if matches!(&plan, Plan::Values { columns, .. } if columns.is_empty()) {
+            return self.lower(block, &block.inline(&output)?, place, lookup.guards);
         }
-        let rows = self.rows(query, guards);
-        self.found("true", &rows, place)
+        if matches!(place, Place::Required | Place::Compared) {
+            lookup.need = Need::Value;
+        }
+        let is_first = matches!(
+            plan,
+            Plan::Limit {
+                limit: Some(1),
+                with_ties: false,
+                ..
+            }
+        ) && !self.outer(&plan, &[]).is_empty();
+        if is_first || self.as_total(&plan).is_some() {
+            return self.look_up_one(block, plan, output, lookup);
+        }
+        let (mut columns, ty) = (Vec::new(), output.ty());
+        // Arrays have no minimum that can be kept, and the only value is also the least text.
+        let value = self
+            .output(output, &mut columns)
+            .cast(ty.element().map_or(ty, |_| Type::Text));
+        let measures = [
+            Measure::of(Function::Count, boolean(true)),
+            Measure::of(Function::Min, value),
+        ];
+        let (plan, [count, only]) = self.totals(plan.map(columns), measures);
+        let has_one = Expr::test(
+            Operator::OneRow,
+            vec![compare(count, Comparison::Greater, bigint(1))],
+        );
+        self.look_up_one(block, plan, when(has_one, only.cast(ty)), lookup)
     }
 
-    /// Whether `test` is true of any of the rows. It is never NULL.
-    fn found(&mut self, test: &str, rows: &Rows, place: Place) -> Result<String, SqlError> {
-        let matches = format!("FROM {} WHERE {test}", rows.factor());
-        let mut query = parse(&format!("SELECT DISTINCT true AS found {matches}"))?;
-        if tree::references(&query).is_empty() {
-            query = parse(&format!("SELECT bool_or(true) {matches}"))?;
-        }
-        let lookup = Lookup {
-            need: if place == Place::Required {
-                Need::Value
-            } else {
-                Need::Nothing
-            },
-            is_lazy: rows.lookup().is_lazy || can_fail(&expression(test)?),
-            ..rows.lookup()
-        };
-        Ok(format!("({} IS TRUE)", list(self.look_up(query, lookup)?)))
-    }
-
-    /// `left operator ANY (rows)`, for a comparison.
-    fn any(
+    /// `ARRAY(subquery)`.
+    fn array(
         &mut self,
-        left: &Expr,
-        operator: &BinaryOperator,
-        rows: &Rows,
-        place: Place,
-    ) -> Result<String, SqlError> {
-        let (value, is_equality) = (rows.row(), *operator == BinaryOperator::Eq);
-        if let Some(fields) = row_fields(left) {
-            let pairs = fields.iter().zip(&rows.columns);
-            let equal =
-                Vec::from_iter(pairs.map(|(field, column)| format!("({field}) = {column}")));
-            return match is_equality {
-                true => self.any_row(&equal.join(" AND "), rows, place),
-                false => self.any_row(&format!("{left} {operator} ({value})"), rows, place),
-            };
+        block: &mut Block,
+        plan: Plan,
+        output: Expr,
+        ty: Type,
+        lookup: Lookup,
+    ) -> Result<Expr> {
+        let (mut columns, mut order) = (Vec::new(), super::first_rows::order_of(&plan).to_vec());
+        let args = vec![self.output(output, &mut columns)];
+        for key in &mut order {
+            key.expr = self.output(key.expr.clone(), &mut columns);
         }
-        let mut aggregate = |call: String| {
-            let query = parse(&format!("SELECT {call} FROM {}", rows.factor()))?;
-            self.look_up(query, rows.lookup())
+        let measure = Measure {
+            order,
+            ..Measure::reducing(Reducer::ArrayAgg, args, ty)
         };
-        // Whether a row is NULL, or NULL if there is no row.
-        let has_null = format!("bool_or({value} IS NULL)");
-        let (holds, has_null) = if is_equality {
-            let has_null = (place == Place::Value).then(|| aggregate(has_null));
-            let has_null = has_null.transpose()?.map(list);
-            (
-                self.found(&format!("({left}) = {value}"), rows, place)?,
-                has_null,
-            )
-        } else {
-            // If any row passes another comparison, then the least or the greatest does.
-            let extremes: &[&str] = match operator {
-                BinaryOperator::Lt | BinaryOperator::LtEq => &[GREATEST],
-                BinaryOperator::Gt | BinaryOperator::GtEq => &[LEAST],
-                _ => &[LEAST, GREATEST],
-            };
-            let calls = extremes.iter().map(|it| format!("{}({value})", quoted(it)));
-            let mut columns = aggregate(list(calls.chain([has_null])))?;
-            let has_null = columns.pop().filter(|_| place == Place::Value);
-            let tests = columns.iter().map(|it| format!("({left}) {operator} {it}"));
-            (
-                Vec::from_iter(tests).join(" OR "),
-                has_null.map(|it| it.to_string()),
-            )
-        };
-        Ok(match has_null {
-            Some(has_null) => three_valued(
-                &holds,
-                &format!("{has_null} OR ({has_null} IS NOT NULL AND ({left}) IS NULL)"),
-            ),
-            None => holds,
-        })
-    }
-
-    /// The OR of `test` over the rows.
-    fn any_row(&mut self, test: &str, rows: &Rows, place: Place) -> Result<String, SqlError> {
-        let holds = self.found(test, rows, place)?;
-        Ok(match place {
-            Place::Value => three_valued(
-                &holds,
-                &self.found(&format!("({test}) IS NULL"), rows, place)?,
-            ),
-            _ => holds,
-        })
-    }
-
-    fn rows<'a>(&mut self, query: ast::Query, guards: &'a [Expr]) -> Rows<'a> {
-        let tables = tree::selects(&query.body)
-            .into_iter()
-            .flat_map(|it| &it.from);
-        let first = tables.flat_map(tree::factors).find_map(tree::relation_name);
-        let name = self.fresh_name(first.as_deref().unwrap_or("subquery"));
-        let columns = tree::distinct_names(tree::output_names(&query.body));
-        Rows {
-            columns: Vec::from_iter(columns.iter().map(|it| Reference::new(&name, it))),
-            query,
-            name,
-            guards,
-        }
-    }
-}
-
-/// A subquery's rows, as a relation that other queries can be written over.
-struct Rows<'a> {
-    query: ast::Query,
-    name: String,
-    columns: Vec<Reference>,
-    guards: &'a [Expr],
-}
-
-impl Rows<'_> {
-    fn factor(&self) -> String {
-        let columns = Vec::from_iter(self.columns.iter().map(|it| it.column.clone()));
-        format!(
-            "LATERAL ({}) {}",
-            self.query,
-            tree::alias(&self.name, &columns)
+        let (plan, [items]) = self.totals(plan.map(columns), [measure]);
+        let or_empty = vec![items, Expr::Literal(Value::Array([].into()), ty)];
+        self.look_up_one(
+            block,
+            plan,
+            Expr::call(Operator::Coalesce, or_empty, ty),
+            lookup,
         )
     }
 
-    fn row(&self) -> String {
-        list(&self.columns)
-    }
-
-    fn lookup(&self) -> Lookup<'_> {
-        Lookup {
-            name: &self.name,
-            need: Need::Nothing,
-            // PostgreSQL may compute a set that is the same for every row before it has seen any.
-            is_lazy: !self.guards.is_empty() || !tree::references(&self.query).is_empty(),
-            guards: self.guards,
+    /// Whether `test` is true of any of the rows. It is never NULL.
+    fn found(
+        &mut self,
+        block: &mut Block,
+        rows: Plan,
+        test: Option<Expr>,
+        place: Place,
+        mut lookup: Lookup,
+    ) -> Result<Expr> {
+        lookup.is_lazy |= test.iter().any(|test| self.may_fail(test));
+        if place == Place::Required {
+            lookup.need = Need::Value;
         }
+        let matches = rows.filter(test.map_or_else(Vec::new, |test| test.flatten(Operator::And)));
+        let (plan, [found]) = match self.outer(&matches, &[]).is_empty() {
+            true => self.totals(matches, [Measure::of(Function::Max, boolean(true))]),
+            false => (matches.distinct(vec![boolean(true)]), [boolean(true)]),
+        };
+        Ok(is_same(
+            self.look_up_one(block, plan, found, lookup)?,
+            boolean(true),
+        ))
+    }
+
+    /// The OR of `test` over the rows, in three-valued logic.
+    fn any(
+        &mut self,
+        block: &mut Block,
+        rows: &Plan,
+        test: Expr,
+        place: Place,
+        lookup: Lookup,
+    ) -> Result<Expr> {
+        let null_matters = matches!(place, Place::Value | Place::Compared);
+        let Expr::Call(Operator::Compare(comparison), sides, _) = &test else {
+            let holds = self.found(block, rows.clone(), Some(test.clone()), place, lookup)?;
+            if !null_matters {
+                return Ok(holds);
+            }
+            let is_unknown = self.found(block, rows.clone(), Some(is_null(test)), place, lookup)?;
+            return Ok(three_valued(holds, is_unknown));
+        };
+        let (sought, member) = (&sides[0], &sides[1]);
+        let measures = [
+            Measure::of(Function::Min, member.clone()),
+            Measure::of(Function::Max, member.clone()),
+            Measure::of(Function::Max, is_null(member.clone())),
+        ];
+        // The last says whether a row is NULL, and is NULL if there is no row.
+        let (totals, [least, greatest, has_null]) = self.totals(rows.clone(), measures);
+        // If any row passes another comparison than equality, then the least or the greatest does.
+        let mut wanted = match comparison {
+            _ if member.ty().element().is_some() => vec![],
+            Comparison::Equal => vec![],
+            Comparison::Less | Comparison::LessOrEqual => vec![greatest],
+            Comparison::Greater | Comparison::GreaterOrEqual => vec![least],
+            Comparison::NotEqual => vec![least, greatest],
+        };
+        wanted.extend(null_matters.then_some(has_null));
+        if !wanted.is_empty() {
+            let outputs = wanted
+                .into_iter()
+                .map(|it| Named::new("value", it))
+                .collect();
+            wanted = self.look_up(block, totals, outputs, lookup)?;
+        }
+        let has_null = wanted.pop_if(|_| null_matters);
+        let tests = wanted
+            .into_iter()
+            .map(|extreme| compare(sought.clone(), *comparison, extreme));
+        let holds = match Expr::connect(Operator::Or, tests.collect()) {
+            Some(holds) => holds,
+            None => self.found(block, rows.clone(), Some(test.clone()), place, lookup)?,
+        };
+        let Some(has_null) = has_null else {
+            return Ok(holds);
+        };
+        let seeks_null = Expr::test(
+            Operator::And,
+            vec![not(is_null(has_null.clone())), is_null(sought.clone())],
+        );
+        Ok(three_valued(
+            holds,
+            Expr::test(Operator::Or, vec![has_null, seeks_null]),
+        ))
     }
 }
 
-/// Adds a guard, unless it is known only after the rows have been joined and ranked.
-fn guard(guards: &mut Vec<Expr>, condition: String) -> Result<(), SqlError> {
-    let condition = expression(&condition)?;
-    guards.extend((!tree::contains(&condition, tree::is_window)).then_some(condition));
-    Ok(())
+/// Drops what cannot change whether a plan has a row. PostgreSQL does not compute that either.
+fn without_idle_clauses(plan: Plan) -> Plan {
+    match plan {
+        Plan::Limit {
+            input,
+            limit: Some(1..),
+            offset: 0,
+            ..
+        }
+        | Plan::Sort { input, .. }
+        | Plan::Distinct { input, .. }
+        | Plan::Window { input, .. } => without_idle_clauses(*input),
+        other => other,
+    }
 }
 
-fn three_valued(is_true: &str, is_unknown: &str) -> String {
-    format!("CASE WHEN {is_true} THEN true WHEN {is_unknown} THEN NULL ELSE false END")
-}
-
-/// The comparison that is false where this one is true. `None` for any other operator.
-fn opposite(operator: &BinaryOperator) -> Option<BinaryOperator> {
-    use BinaryOperator::{Eq, Gt, GtEq, Lt, LtEq, NotEq};
-    Some(match operator {
-        Eq => NotEq,
-        NotEq => Eq,
-        Lt => GtEq,
-        GtEq => Lt,
-        Gt => LtEq,
-        LtEq => Gt,
-        _ => return None,
-    })
+fn three_valued(is_true: Expr, is_unknown: Expr) -> Expr {
+    let branches = vec![
+        is_true,
+        boolean(true),
+        is_unknown,
+        null(Type::Boolean),
+        boolean(false),
+    ];
+    Expr::test(Operator::Case, branches)
 }

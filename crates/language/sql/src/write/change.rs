@@ -11,7 +11,7 @@ use sqlparser::ast::{self, AssignmentTarget, FromTable, Statement, UpdateTableFr
 use super::{Action, Batches, Records, insert, parser, type_for};
 use crate::input::within;
 use crate::tokens::parser_error;
-use crate::{Row, SqlError, Stream, Table, Value, lower, syntax};
+use crate::{Row, SqlError, Stream, Table, Value, syntax, walk};
 use skewproof_query::WITH_ROW_ID;
 
 /// The name and the alias of the table that a statement changes.
@@ -118,17 +118,26 @@ pub(super) fn query(
         }
         _ => Action::Truncate,
     };
-    if lower::computes(&query, lower::is_window) {
+    refuse_calls(select)?;
+    Ok((query, action))
+}
+
+/// Refuses the calls that would make the query's rows other than the table's.
+fn refuse_calls(select: &ast::Select) -> Result<(), SqlError> {
+    if walk::calls(&select.projection, |call| call.over.is_some()) {
         return Err(SqlError::new(
             "42P20",
             "window functions are not allowed in UPDATE",
         ));
     }
     syntax::refuse([(
-        lower::computes(&query, lower::returns_set),
+        walk::calls(&select.projection, |call| {
+            syntax::name_in("pg_catalog", &call.name)
+                .is_ok_and(|name| crate::bind::returns_set(&name))
+        }),
         "a set-returning function in UPDATE",
     )])?;
-    Ok((query, action))
+    Ok(())
 }
 
 /// The columns that a SET clause assigns, and their values.
@@ -228,12 +237,20 @@ fn as_stored(stream: &Stream, column: usize, value: Value) -> Result<Value, SqlE
 /// The query for the key of each of a table's rows.
 pub(super) fn keys_query(stream: &Stream) -> Result<Box<ast::Query>, SqlError> {
     let table = table_of(stream)?;
-    let quoted = |name: &str| format!("\"{}\"", name.replace('"', "\"\""));
-    let columns = Vec::from_iter(table.key.iter().map(|&at| quoted(&table.columns[at].name)));
-    let from = [WITH_ROW_ID, &stream.name].map(quoted).join(".");
-    parser(&format!("SELECT {} FROM {from}", columns.join(", ")))?
-        .parse_query()
-        .map_err(parser_error)
+    let mut select = syntax::select_from(
+        [WITH_ROW_ID, &stream.name]
+            .map(syntax::quoted)
+            .to_vec()
+            .into(),
+    )?;
+    let column = |&at: &usize| ast::Expr::Identifier(syntax::quoted(&table.columns[at].name));
+    select.projection = table
+        .key
+        .iter()
+        .map(column)
+        .map(ast::SelectItem::UnnamedExpr)
+        .collect();
+    Ok(Box::new(syntax::query_of(ast::SetExpr::Select(select))))
 }
 
 pub(super) fn duplicate_key(stream: &Stream) -> SqlError {

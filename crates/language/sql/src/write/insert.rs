@@ -11,7 +11,7 @@ use super::{Write, parser, type_for};
 use crate::bind::{Binder, bind_query};
 use crate::catalog::Names;
 use crate::catalog::Steps;
-use crate::tokens::parser_error;
+
 use crate::{Catalog, Column, SqlError, Stream, Type, Value, contain, syntax, to_array, walk};
 
 /// A few calls of `repeat` could otherwise fill the memory. No statement has this much as written.
@@ -104,7 +104,7 @@ pub(super) fn query(
                 let varies = (written.windows(2)).any(|it| it[0].get(place) != it[1].get(place));
                 for value in (values.rows.iter_mut()).filter_map(|row| row.content.get_mut(place)) {
                     if !type_for(column, value)? && varies && !mixes_exactly(column, value) {
-                        convert_for(column, value)?;
+                        convert_for(column, value);
                     }
                 }
             }
@@ -170,22 +170,17 @@ fn mixes_exactly(column: &Column, value: &ast::Expr) -> bool {
 
 /// Converts one of several rows' values for its column. As a query, VALUES would first bring them all
 /// to one type, and a double in one row would round a BIGINT in another.
-fn convert_for(column: &Column, value: &mut ast::Expr) -> Result<(), SqlError> {
+fn convert_for(column: &Column, value: &mut ast::Expr) {
     // Anything can be stored as a text. Otherwise `coalesce` refuses what only a cast could convert.
-    let form = match column.ty {
-        ty if ty.is_string() => "CAST(given AS text)".to_owned(),
-        ty => format!("CAST(coalesce(given, CAST(NULL AS {ty})) AS {ty})"),
+    let null = || ast::Expr::value(ast::Value::Null);
+    let given = std::mem::replace(value, null());
+    *value = match column.ty {
+        ty if ty.is_string() => syntax::cast(given, Type::Text),
+        ty => syntax::cast(
+            syntax::call("coalesce", &[&given, &syntax::cast(null(), ty)]),
+            ty,
+        ),
     };
-    let mut converted = parser(&form)?.parse_expr().map_err(parser_error)?;
-    let mut given = Some(std::mem::replace(value, ast::Expr::value(ast::Value::Null)));
-    let _ = walk::expressions_mut(&mut converted, |part| {
-        if let Some(given) = given.take_if(|_| matches!(part, ast::Expr::Identifier(_))) {
-            *part = given;
-        }
-        ControlFlow::<()>::Continue(())
-    });
-    *value = converted;
-    Ok(())
 }
 
 fn refuse_clauses(insert: &ast::Insert) -> Result<(), SqlError> {

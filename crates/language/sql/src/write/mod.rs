@@ -200,21 +200,13 @@ fn type_for(column: &Column, value: &mut ast::Expr) -> Result<bool, SqlError> {
         } else {
             column.ty
         };
-        *value = ast::Expr::Cast {
-            kind: ast::CastKind::Cast,
-            expr: Box::new(value.clone()),
-            data_type: parser(&ty.to_string())?
-                .parse_data_type()
-                .map_err(parser_error)?,
-            array: false,
-            format: None,
-        };
+        *value = syntax::cast(value.clone(), ty);
         return Ok(true);
     }
     Ok(false)
 }
 
-fn parser(sql: &str) -> Result<Parser<'static>, SqlError> {
+fn parser(sql: &'static str) -> Result<Parser<'static>, SqlError> {
     Parser::new(&PostgreSqlDialect {})
         .try_with_sql(sql)
         .map_err(parser_error)

@@ -339,7 +339,7 @@ fn a_subquery_that_aggregates_is_an_inner_view_which_goes_with_its_view() {
     catalog.apply(view).unwrap();
     assert_eq!(names(&catalog), ["v", "v#1", "v#2"]);
     assert!(catalog.is_sound(&Catalog::default()));
-    assert!(catalog.view("v").unwrap().as_written(0).is_ok());
+    assert!(catalog.view("v").unwrap().as_written(&catalog, 0).is_ok());
     assert_eq!(
         catalog.apply("DROP VIEW \"v#1\"").unwrap_err().code,
         "2BP01"

@@ -125,7 +125,7 @@ fn a_long_list_of_conditions_keeps_its_order_and_its_precedence() {
 #[test]
 fn long_lists_of_keys_and_joined_columns_compile_in_good_time() {
     let keys = statement("SELECT 1 FROM one GROUP BY i@, i + #@@@", 5000);
-    assert_eq!(compile(&keys).unwrap_err().code, "0A000");
+    assert_eq!(compile(&keys).unwrap_err().code, "54001");
 
     let mut catalog = skewproof_query::Catalog::default();
     catalog

@@ -94,18 +94,26 @@ fn nothing_is_known_to_be_outlived_unless_time_rises_with_the_column() {
 }
 
 #[test]
+fn other_comparisons_with_now_are_looked_up_in_inner_views() {
+    for query in [
+        "SELECT 1 FROM s WHERE at <= now()".into(),
+        format!("SELECT 1 FROM s WHERE at < {BIN}"),
+        format!("SELECT 1 FROM s WHERE at >= {BIN} OR ts = 1"),
+        format!("SELECT 1 FROM s a, s b WHERE greatest(a.at, b.at) >= {BIN}"),
+        format!("SELECT count(*) FILTER (WHERE at >= {BIN}) FROM s"),
+    ] {
+        assert!(view(&query).expect(&query).ranges.is_empty(), "{query}");
+    }
+}
+
+#[test]
 fn other_uses_of_now_are_refused() {
     for query in [
         "SELECT 1 FROM s WHERE at >= now() - INTERVAL '1 month'".into(),
-        "SELECT 1 FROM s WHERE at <= now()".into(),
         "SELECT 1 FROM s WHERE at >= date_trunc('month', now())".into(),
-        format!("SELECT 1 FROM s WHERE at < {BIN}"),
-        format!("SELECT 1 FROM s WHERE at >= {BIN} OR ts = 1"),
         format!("SELECT 1 FROM s WHERE at >= {BIN} - INTERVAL '1 month'"),
         format!("SELECT 1 FROM s WHERE at >= {BIN} - ts * INTERVAL '1 s'"),
         format!("SELECT 1 FROM s WHERE greatest(at, now()) >= {BIN}"),
-        format!("SELECT 1 FROM s a, s b WHERE greatest(a.at, b.at) >= {BIN}"),
-        format!("SELECT count(*) FILTER (WHERE at >= {BIN}) FROM s"),
         format!("SELECT {BIN} FROM s"),
     ] {
         let error = view(&query).expect_err(&query);

@@ -25,6 +25,14 @@ use super::scalar::{key, value, with_one_zero_and_nan};
 /// Every double is a whole number of units of two to the minus this, as `integer_decode` gives them.
 const DOUBLE_PLACES: i16 = 1075;
 
+/// Whether the other functions here can compute `call`.
+pub fn is_known(call: &AggregateCall) -> bool {
+    match call.function {
+        Function::Percentile(_) => call.ty.is_float(),
+        other => !other.reads_values(),
+    }
+}
+
 /// What each row gives to `call`.
 pub fn argument(call: &AggregateCall) -> logical::Expr {
     match &call.argument {
@@ -43,7 +51,7 @@ pub fn gather(call: &AggregateCall, arguments: logical::Expr) -> logical::Expr {
         Function::Min => min(arguments),
         Function::Max | Function::Latest => max(arguments),
         Function::Sum | Function::Avg => total(call, arguments),
-        Function::Percentile(_) => array_agg(arguments),
+        Function::Percentile(_) | Function::OfValues(_) => array_agg(arguments),
     }
 }
 

@@ -105,7 +105,7 @@ impl Engine {
         let own_sql = view.table().map(|table| tables::rows(name, table));
         let frame = match own_sql.or_else(|| aggregated_first(&view.sql)) {
             Some(sql) => self.0.sql(&sql).await?,
-            None => plan::plan(&self.0, view, now_micros).await?,
+            None => plan::plan(&self.0, catalog, view, now_micros).await?,
         };
         let schema = frame.schema().inner().clone();
         let parts = frame.collect_partitioned().await;

@@ -28,8 +28,21 @@ struct Part {
 }
 
 /// The rows of `view` over the streams in `context`.
-pub async fn plan(context: &SessionContext, view: &View, now_micros: i64) -> Result<DataFrame> {
-    let written = view.as_written(now_micros)?;
+pub async fn plan(
+    context: &SessionContext,
+    catalog: &skewproof_query::Catalog,
+    view: &View,
+    now_micros: i64,
+) -> Result<DataFrame> {
+    let written = view.as_written(catalog, now_micros)?;
+    let unnests = view
+        .inputs()
+        .flat_map(|it| it.branch)
+        .any(|it| !it.unnested.is_empty());
+    anyhow::ensure!(
+        view.ordering.is_none() && !unnests && written.aggregates.iter().all(aggregates::is_known),
+        "the reference has no ordered windows, sets of values or lists, and no exact percentiles but those of doubles"
+    );
     let mut groups = group(combinations(context, &written).await?, &written)?;
     if let Some(having) = &written.having {
         groups = groups.filter(value(having))?;

@@ -1,28 +1,18 @@
-//! Calls of aggregate functions in a read. Those that views have too are typed by the same code.
+//! Calls of aggregate functions in a query.
 
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause};
 
 use super::expressions::positional;
 use super::{Clause, Planner};
-use crate::bind::AggregateCall;
+use crate::bind::aggregates::{function_named, plain_call};
 use crate::bind::composed::{
-    APPROX_PERCENTILE, ExtremeRow, approx_percentile, checked_fraction, is_composed, ordered_value,
+    APPROX_COUNT_DISTINCT, APPROX_PERCENTILE, ExtremeRow, approx_percentile, checked_fraction,
+    is_of_pairs, of_pairs, ordered_value,
 };
 use crate::bind::functions::missing;
 use crate::bind::term::Term;
 use crate::plan::{Measure, Reducer};
-use crate::{
-    Aggregate, Argument, Expr, Function, SortKey, SqlError, Type, Value, Variance, syntax,
-};
-
-pub(super) fn is_aggregate(name: &str) -> bool {
-    AggregateCall::function(name).is_some()
-        || is_composed(name)
-        || matches!(
-            name,
-            "string_agg" | "array_agg" | "percentile_disc" | "percentile_cont"
-        )
-}
+use crate::{Expr, SortKey, SqlError, Type, Value, Variance, syntax};
 
 pub(super) fn array_of(element: Type) -> Result<Type, SqlError> {
     (element.array()).ok_or_else(|| SqlError::unsupported(format_args!("an array of {element}")))
@@ -53,7 +43,10 @@ impl Planner<'_> {
         }
         let result = |column| row.map_or(Expr::clone(column), |row| row.result(column));
         let expressions = measure.expressions().into_iter();
-        let innermost = expressions.flat_map(|expr| self.reads(expr)).max();
+        let innermost = expressions
+            .flat_map(|expr| self.reads(expr))
+            .filter(|id| *id != crate::bind::NOW)
+            .max();
         // SQL gives such an aggregate to the enclosing query, which it makes a grouped one.
         if innermost.is_some_and(|id| id < self.block.first_column) {
             let construct = format_args!("{name} of only an enclosing query's columns");
@@ -87,7 +80,8 @@ impl Planner<'_> {
         let ast::FunctionArguments::List(list) = &call.args else {
             return Err(SqlError::unsupported(call));
         };
-        let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct)
+            || name == APPROX_COUNT_DISTINCT;
         let order = match &list.clauses[..] {
             [] => &[][..],
             [FunctionArgumentClause::OrderBy(terms)] => terms,
@@ -179,23 +173,13 @@ impl Planner<'_> {
 
 /// What computes the aggregate `name`, its typed arguments, and the type of its result.
 fn reducer(name: &str, args: Vec<Term>) -> Result<(Reducer, Vec<Expr>, Type), SqlError> {
-    if let Some(function) = AggregateCall::function(name) {
-        let call = AggregateCall::new(function, name, args, false, None)?;
-        let argument =
-            (call.argument).unwrap_or(Expr::Literal(Value::Boolean(true), Type::Boolean));
-        if matches!(function, Function::Sum | Function::Avg)
-            && (!argument.ty().is_stored() || argument.ty() == Type::Real)
-        {
-            let average = function == Function::Avg;
-            return Ok((Reducer::Total { average }, vec![argument], call.ty));
-        }
-        let aggregate = Aggregate {
-            function,
-            // The states need only the argument's type; its values come from the measure.
-            argument: Argument::Across(Expr::Column(0, argument.ty())),
-            ty: call.ty,
-        };
-        return Ok((Reducer::Exact(aggregate), vec![argument], call.ty));
+    let parts = |measure: Measure| (measure.reducer, measure.args, measure.ty);
+    let counted = (name == APPROX_COUNT_DISTINCT).then_some(crate::Function::Count);
+    if let Some(function) = function_named(name).or(counted) {
+        return plain_call(function, name, args).map(parts);
+    }
+    if is_of_pairs(name) {
+        return of_pairs(name, args).map(parts);
     }
     match (
         name,

@@ -48,7 +48,7 @@ impl Extension for Planner<'_> {
     }
 
     fn check_list(&mut self, sought: &Term, items: &[&Term]) -> Result<(), SqlError> {
-        self.note_list(sought, items)
+        self.check_items(sought, items)
     }
 }
 
@@ -171,6 +171,13 @@ impl Planner<'_> {
         if let Some(scope) = self.scopes().find(|scope| scope.has_column(&name)) {
             return scope.column(None, &name).map(Named::term);
         }
+        if let Some(synonym) = self
+            .scopes()
+            .flat_map(|scope| &scope.synonyms)
+            .find(|it| it.name == name)
+        {
+            return Ok(synonym.term());
+        }
         if self.scopes().any(|scope| scope.relation(&name).is_ok()) {
             let construct = format_args!("the whole row \"{name}\" as a value");
             return Err(SqlError::unsupported(construct));
@@ -213,7 +220,7 @@ impl Planner<'_> {
         if let Some(over) = &call.over {
             return Ok(Some(self.window_call(&name, call, over)?.into()));
         }
-        if super::aggregates::is_aggregate(&name) {
+        if crate::bind::aggregates::is_aggregate(&name) {
             return Ok(Some(self.aggregate_call(&name, call, None)?.into()));
         }
         if super::windows::is_window_function(&name) {
@@ -267,6 +274,15 @@ impl Planner<'_> {
     fn host_call(&mut self, name: &str, args: &[&Written]) -> Result<Option<Term>, SqlError> {
         if self.overloads(name)?.is_empty() {
             return Ok(None);
+        }
+        if self.is_for_view && args.is_empty() {
+            let ty = self.overloads(name)?[0].returns;
+            syntax::refuse([(!ty.is_time(), &format!("the function {name} in a view"))])?;
+            return Ok(Some(
+                Expr::Column(crate::bind::NOW, Type::TimestampTz)
+                    .cast(ty)
+                    .into(),
+            ));
         }
         let mut args = self.terms_in(self.block.clause, args)?;
         if let ("::name", [Term::Typed(value, _)]) = (name, &mut args[..]) {

@@ -50,14 +50,14 @@ impl Planner<'_> {
             visible.extend(left.1.clone())?;
             self.charge(visible.columns.len())?;
             let right = self.factor(&join.relation, &visible)?;
-            left = self.join(preserved, constraint, left, right)?;
+            left = self.join((preserved, join.global), constraint, left, right)?;
         }
         Ok(left)
     }
 
     fn join(
         &mut self,
-        preserved: Preserved,
+        (preserved, is_as_of): (Preserved, bool),
         constraint: &JoinConstraint,
         (left, mut scope): Item,
         (right, right_scope): Item,
@@ -102,6 +102,12 @@ impl Planner<'_> {
             return Err(SqlError::new("42P10", message));
         }
         let plan = match preserved {
+            _ if is_as_of => self.as_of_join(
+                [left, right],
+                &conditions,
+                preserved == Preserved::Left,
+                &mut scope,
+            )?,
             Preserved::Neither => left.join(JoinKind::Inner, right.filter(conditions)),
             Preserved::Left => left.join(JoinKind::Left, right.filter(conditions)),
             Preserved::Right => right.join(JoinKind::Left, left.filter(conditions)),
@@ -116,6 +122,28 @@ impl Planner<'_> {
     }
 
     fn factor(&mut self, factor: &TableFactor, preceding: &Scope) -> Result<Item, SqlError> {
+        let item = self.unlabelled_factor(factor, preceding)?;
+        for (relation, named) in item.1.qualified().filter(|_| self.is_for_view) {
+            let relation = if relation.starts_with('\0') {
+                "subquery"
+            } else {
+                relation
+            };
+            let label = super::Label {
+                relation: relation.into(),
+                column: named.name.clone(),
+            };
+            self.labels
+                .extend(named.expr.as_column().map(|id| (id, label)));
+        }
+        Ok(item)
+    }
+
+    fn unlabelled_factor(
+        &mut self,
+        factor: &TableFactor,
+        preceding: &Scope,
+    ) -> Result<Item, SqlError> {
         self.count_relation()?;
         let windows = time_windows::as_subquery(factor)?;
         match windows.as_ref().unwrap_or(factor) {
@@ -226,7 +254,8 @@ impl Planner<'_> {
         ))
     }
 
-    /// Gives a column to each output of a subquery that is not one of its own already.
+    /// Gives a column to each output of a subquery that is not one of its own already, and in a
+    /// view to every output.
     fn derived(
         &mut self,
         bound: Bound,
@@ -236,7 +265,7 @@ impl Planner<'_> {
     ) -> Result<Item, SqlError> {
         let (mut outputs, mut added) = (bound.outputs, Vec::new());
         let is_own = |planner: &Self, id: ColumnId| {
-            id >= first_column && !planner.computed.contains_key(&id)
+            !planner.is_for_view && id >= first_column && !planner.computed.contains_key(&id)
         };
         for output in &mut outputs {
             if !output.expr.as_column().is_some_and(|id| is_own(self, id)) {
@@ -270,7 +299,20 @@ fn kind_of(join: &ast::Join) -> Result<(Preserved, &JoinConstraint), SqlError> {
     use JoinOperator::*;
     let unsupported = || SqlError::unsupported(join.to_string().trim());
     let (preserved, constraint) = match &join.join_operator {
-        _ if join.global => return Err(unsupported()),
+        // This is how the parser is made to read ASOF.
+        _ if join.global
+            && !matches!(
+                join.join_operator,
+                Join(JoinConstraint::On(_))
+                    | Inner(JoinConstraint::On(_))
+                    | Left(JoinConstraint::On(_))
+                    | LeftOuter(JoinConstraint::On(_))
+            ) =>
+        {
+            return Err(SqlError::unsupported(
+                "an ASOF JOIN other than an inner or a left one with ON",
+            ));
+        }
         CrossJoin(none @ JoinConstraint::None) => return Ok((Preserved::Neither, none)),
         Join(constraint) | Inner(constraint) => (Preserved::Neither, constraint),
         Left(constraint) | LeftOuter(constraint) => (Preserved::Left, constraint),

@@ -8,11 +8,11 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, Expr, Ident, SelectItem, SetExpr, VisitMut, VisitorMut};
 
-use super::aggregates::is_aggregate;
 use super::expressions::positional;
 use super::{Block, Planner};
+use crate::bind::aggregates::is_aggregate;
 use crate::bind::{Binder, Scope};
-use crate::plan::Environment;
+
 use crate::{SqlError, position_or_push, syntax, walk};
 
 const MAX_SETS: usize = 64;
@@ -42,15 +42,6 @@ pub(crate) fn has_grouping_sets(select: &ast::Select, order: &[ast::OrderByExpr]
             && (walk::expressions(&select.projection, is_grouping).is_break()
                 || walk::expressions(&select.having, is_grouping).is_break()
                 || order.iter().any(found))
-}
-
-/// The same query without grouping sets. It must not be a subquery that is correlated.
-pub(crate) fn without_grouping_sets(
-    environment: &dyn Environment,
-    select: &ast::Select,
-    order: &[ast::OrderByExpr],
-) -> Result<Ordered, SqlError> {
-    Planner::new(environment).expand_grouping_sets(select, order)
 }
 
 impl Planner<'_> {
@@ -139,6 +130,7 @@ impl Planner<'_> {
             next_column: self.next_column,
             depth: self.depth,
             work: self.work,
+            is_for_view: self.is_for_view,
             ..Planner::new(self.environment)
         };
         let place = trial.enclosing.len();

@@ -1,6 +1,6 @@
 //! Binds a whole SELECT into a [`Plan`], as it was written.
 //!
-//! Scalar expressions go through [`Binder`], as they do in views. It offers each node to the
+//! Scalar expressions go through [`Binder`]. It offers each node to the
 //! [`Planner`] first, which takes those that depend on the query around them: names, subqueries,
 //! aggregates, window functions, functions that return sets, and the host's functions.
 //!
@@ -8,6 +8,7 @@
 //! is bounded here, so later passes may recurse over it.
 
 mod aggregates;
+mod as_of;
 mod expressions;
 mod from;
 mod grouping;
@@ -27,8 +28,7 @@ use std::rc::Rc;
 
 use sqlparser::ast;
 
-pub(crate) use self::grouping_sets::{has_grouping_sets, without_grouping_sets};
-pub(crate) use self::lists::check_lists_of_view;
+use self::grouping_sets::has_grouping_sets;
 use self::object_ids::Kind;
 pub(crate) use self::set_functions::returns_set;
 use super::term::Term;
@@ -66,6 +66,46 @@ pub(crate) fn bind_query(
         outputs: outputs.into_iter().map(|output| output.expr).collect(),
         computed: planner.computed,
         width: planner.next_column,
+    })
+}
+
+/// A view's query, as [`lower`](crate::lower) takes it. Unlike in a read, each subquery in FROM ends in
+/// a [`Plan::Map`] of its whole select list, and the clock is the column [`NOW`](super::NOW).
+#[derive(Default)]
+pub(crate) struct BoundView {
+    pub plan: Plan,
+    pub outputs: Vec<Named>,
+    pub computed: ComputedColumns,
+    pub labels: BTreeMap<ColumnId, Label>,
+    /// Every other column id is less than this.
+    pub width: usize,
+    /// The ids of the plain views that it uses, in the order of their first uses.
+    pub plain_views: Vec<u64>,
+}
+
+/// What a column was called in FROM, for EXPLAIN and for errors.
+#[derive(Clone)]
+pub(crate) struct Label {
+    pub relation: String,
+    pub column: String,
+}
+
+pub(crate) fn bind_view(
+    environment: &dyn Environment,
+    query: &ast::Query,
+) -> Result<BoundView, SqlError> {
+    let mut planner = Planner {
+        is_for_view: true,
+        ..Planner::new(environment)
+    };
+    let Bound { plan, outputs, .. } = planner.query(query)?;
+    Ok(BoundView {
+        plan,
+        outputs,
+        computed: planner.computed,
+        labels: planner.labels,
+        width: planner.next_column,
+        plain_views: planner.plain_views,
     })
 }
 
@@ -112,8 +152,10 @@ struct Planner<'a> {
     may_have_names: bool,
     /// Whether some text so far may be a digit that was cast to `"char"`.
     may_have_char_digit: bool,
-    /// Whether the meaning of an IN list depends on which query its items come from.
-    has_nested_list: bool,
+    plain_views: Vec<u64>,
+    is_for_view: bool,
+    /// Only a view has any.
+    labels: BTreeMap<ColumnId, Label>,
     /// Whether a bare name was written by the author of a view, whatever the reader's `search_path`.
     is_in_plain_view: bool,
     computed: ComputedColumns,
@@ -207,7 +249,9 @@ impl<'a> Planner<'a> {
             conversions: HashMap::new(),
             may_have_names: false,
             may_have_char_digit: false,
-            has_nested_list: false,
+            plain_views: Vec::new(),
+            is_for_view: false,
+            labels: BTreeMap::new(),
             is_in_plain_view: false,
             computed: ComputedColumns::new(),
             next_column: 0,
@@ -219,11 +263,9 @@ impl<'a> Planner<'a> {
 
     fn query(&mut self, query: &ast::Query) -> Result<Bound, SqlError> {
         syntax::refuse_foreign_clauses(query)?;
-        // PostgreSQL merges the two clauses, so that the OFFSET would come before the LIMIT.
-        syntax::refuse([(
-            syntax::is_limited(query) && has_limit_in_parentheses(&query.body),
-            "LIMIT or OFFSET after a parenthesised LIMIT or OFFSET",
-        )])?;
+        if let Some(merged) = without_parentheses(query)? {
+            return self.nested(|planner| planner.query(&merged));
+        }
         let outer_with = self.with.len();
         let mut bound = self.nested(|planner| {
             if let Some(with) = &query.with {
@@ -238,6 +280,7 @@ impl<'a> Planner<'a> {
                 input: Box::new(bound.plan),
                 limit,
                 offset,
+                with_ties: query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties),
             };
         }
         Ok(bound)
@@ -251,14 +294,6 @@ impl<'a> Planner<'a> {
             }
             ast::SetExpr::Select(select) => {
                 return self.in_block(|planner| planner.select(select, order));
-            }
-            ast::SetExpr::Query(inner) if !order.is_empty() && inner.order_by.is_some() => {
-                return Err(SqlError::syntax("multiple ORDER BY clauses not allowed"));
-            }
-            ast::SetExpr::Query(inner) if !order.is_empty() && syntax::is_limited(inner) => {
-                return Err(SqlError::unsupported(
-                    "ORDER BY after a parenthesised LIMIT",
-                ));
             }
             ast::SetExpr::Query(inner) => self.query(inner)?,
             ast::SetExpr::Values(values) => self.in_block(|planner| planner.values(values))?,
@@ -292,7 +327,11 @@ impl<'a> Planner<'a> {
                 blocks: self.enclosing.len() + 1,
                 is_recursive: with.recursive,
             });
+            let first_column = self.next_column;
             self.with_query(self.with.len() - 1)?;
+            if self.is_for_view {
+                drop(self.computed.split_off(&first_column));
+            }
         }
         Ok(())
     }
@@ -322,6 +361,7 @@ impl<'a> Planner<'a> {
     /// Binds a plain view's query, which sees no name of the statement around it.
     fn plain_view(&mut self, view: &PlainView) -> Result<Bound, SqlError> {
         self.charge(view.sql.len() / 16)?;
+        crate::position_or_push(&mut self.plain_views, view.id);
         let with = std::mem::take(&mut self.with);
         let enclosing = std::mem::replace(&mut self.enclosing, vec![Block::default()]);
         let block = std::mem::take(&mut self.block);
@@ -337,7 +377,12 @@ impl<'a> Planner<'a> {
 
     fn limit_and_offset(&mut self, query: &ast::Query) -> Result<(Option<usize>, usize), SqlError> {
         if let Some(fetch) = query.fetch.as_ref().filter(|fetch| fetch.with_ties) {
-            return Err(SqlError::unsupported(fetch));
+            syntax::refuse([(!self.is_for_view, &fetch.to_string())])?;
+            if query.order_by.is_none() {
+                return Err(SqlError::syntax(
+                    "WITH TIES cannot be specified without ORDER BY clause",
+                ));
+            }
         }
         syntax::limit_and_offset(query, |count, clause| {
             self.constant(count, Type::BigInt, clause)
@@ -407,7 +452,33 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn has_limit_in_parentheses(body: &ast::SetExpr) -> bool {
-    matches!(body, ast::SetExpr::Query(inner)
-        if syntax::is_limited(inner) || has_limit_in_parentheses(&inner.body))
+/// As in PostgreSQL, ORDER BY and LIMIT after a query in parentheses belong to that query. `None` if
+/// there is nothing to move.
+#[inline(never)]
+fn without_parentheses(query: &ast::Query) -> Result<Option<Box<ast::Query>>, SqlError> {
+    let inner = match &*query.body {
+        ast::SetExpr::Query(inner) if query.order_by.is_some() || syntax::is_limited(query) => {
+            inner
+        }
+        _ => return Ok(None),
+    };
+    if query.order_by.is_some() && inner.order_by.is_some() {
+        return Err(SqlError::syntax("multiple ORDER BY clauses not allowed"));
+    }
+    if query.with.is_some() && inner.with.is_some() {
+        return Err(SqlError::syntax("multiple WITH clauses not allowed"));
+    }
+    syntax::refuse([(
+        syntax::is_limited(query) && syntax::is_limited(inner),
+        "LIMIT or OFFSET after a parenthesised LIMIT or OFFSET",
+    )])?;
+    let mut merged = inner.clone();
+    merged.with = merged.with.take().or_else(|| query.with.clone());
+    merged.order_by = merged.order_by.take().or_else(|| query.order_by.clone());
+    merged.limit_clause = merged
+        .limit_clause
+        .take()
+        .or_else(|| query.limit_clause.clone());
+    merged.fetch = merged.fetch.take().or_else(|| query.fetch.clone());
+    Ok(Some(merged))
 }

@@ -144,7 +144,8 @@ impl Planner<'_> {
         };
         let prints = match operator {
             Operator::Cast => ty.is_string() || ty == Type::Array(Element::Text),
-            Operator::Text(TextFunction::Join) | Operator::Array(ArrayFunction::ToText) => true,
+            Operator::Text(TextFunction::Join | TextFunction::Interpolate)
+            | Operator::Array(ArrayFunction::ToText) => true,
             _ => false,
         };
         let args = args.into_iter().map(|arg| match self.with_names(arg)? {

@@ -1,4 +1,4 @@
-//! `generate_series` and `unnest`, in FROM or in the select list, and scalar functions in FROM.
+//! The functions that return sets, in FROM or in the select list, and scalar functions in FROM.
 
 use sqlparser::ast::{self, BinaryOperator, TableFactor};
 
@@ -7,15 +7,16 @@ use super::from::aliased;
 use super::{Clause, Planner};
 use crate::bind::functions::missing;
 use crate::bind::term::{Term, unify};
-use crate::bind::{Named, Scope, operators};
+use crate::bind::{Named, Scope, json, operators};
 use crate::expr::KEYWORDS;
 use crate::plan::{Plan, SetCall, SetFunction};
-use crate::{Declared, Expr, Operator, SqlError, Type, Value, syntax};
+use crate::{Expr, Operator, SqlError, Type, Value, syntax};
 
 const IN_FROM: &str = "functions in FROM";
 
 pub(crate) fn returns_set(name: &str) -> bool {
     matches!(name, "generate_series" | "generate_subscripts" | "unnest")
+        || json::opener(name).is_some()
 }
 
 impl Planner<'_> {
@@ -35,7 +36,9 @@ impl Planner<'_> {
             ..clause
         };
         let args = self.terms_in(inner, args)?;
-        let (call, ty) = self.set_call(name, args)?;
+        let [(call, value)] = <[_; 1]>::try_from(self.set_calls(name, args)?).map_err(|_| {
+            SqlError::unsupported(format_args!("{name} with several columns outside FROM"))
+        })?;
         let mut calls = self.block.set_calls.iter();
         let same =
             calls.find(|known| (&known.function, &known.args) == (&call.function, &call.args));
@@ -44,7 +47,7 @@ impl Planner<'_> {
             self.count_relation()?;
             self.block.set_calls.push(call);
         }
-        Ok(Expr::Column(column, ty))
+        Ok(value.expr.substitute(&mut |_, ty| Expr::Column(column, ty)))
     }
 
     /// Refuses a set inside a conditional, which would produce its rows whatever the condition.
@@ -79,38 +82,25 @@ impl Planner<'_> {
         let (mut calls, mut scalars, mut columns) = (Vec::new(), Vec::new(), Vec::new());
         if returns_set(&name) {
             let args = self.terms_in(Clause::of_rows(IN_FROM), &args)?;
-            // In FROM alone, `unnest(a, b)` takes its arrays side by side.
-            let arguments = match name.as_str() {
-                "unnest" if args.len() > 1 => args.into_iter().map(|arg| vec![arg]).collect(),
-                _ => vec![args],
-            };
-            for args in arguments {
-                let declared = args
-                    .first()
-                    .filter(|_| name == "unnest")
-                    .map(Term::passed_on);
-                let (call, ty) = self.set_call(&name, args)?;
-                columns.push((Expr::Column(call.column, ty), declared.unwrap_or_default()));
-                calls.push(call);
-            }
+            (calls, columns) = self.set_calls(&name, args)?.into_iter().unzip();
         } else {
-            let value = self.scalar(Clause::of_rows(IN_FROM), &scalar_call(&name, &args))?;
+            let value = self.scalar(Clause::of_rows(IN_FROM), &syntax::call(&name, &args))?;
             let id = self.new_column()?;
             self.inherit_kind(id, [&value]);
-            columns.push((Expr::Column(id, value.ty()), Declared::Nothing));
+            columns.push(Named::new(&name, Expr::Column(id, value.ty())));
             scalars.push((id, value));
         }
         // A function with one column gives it the name of its alias.
-        let column_name = match alias {
-            Some(alias) if columns.len() == 1 => syntax::name(&alias.name),
-            _ => name.clone(),
+        let whole = match (alias, &mut columns[..]) {
+            (Some(alias), [only]) if only.name == name => {
+                only.name = syntax::name(&alias.name);
+                None
+            }
+            (Some(alias), [only]) if alias.columns.is_empty() && !with_ordinality => {
+                Some(Named::new(syntax::name(&alias.name), only.expr.clone()))
+            }
+            _ => None,
         };
-        let named = |(expr, declared)| Named {
-            name: column_name.clone(),
-            expr,
-            declared,
-        };
-        let mut columns = Vec::from_iter(columns.into_iter().map(named));
         let ordinality = with_ordinality.then(|| self.new_column()).transpose()?;
         columns
             .extend(ordinality.map(|id| Named::new("ordinality", Expr::Column(id, Type::BigInt))));
@@ -124,7 +114,9 @@ impl Planner<'_> {
                 ordinality,
             }
         };
-        Ok((plan, aliased(name, alias.as_ref(), columns)?))
+        let mut scope = aliased(name, alias.as_ref(), columns)?;
+        scope.synonyms.extend(whole);
+        Ok((plan, scope))
     }
 
     /// The rows and the only column of `pg_get_keywords()`: the words that a name must not be
@@ -137,6 +129,53 @@ impl Planner<'_> {
             rows: KEYWORDS.split(' ').map(row).collect(),
         };
         Ok((plan, Named::new("word", Expr::Column(id, Type::Text))))
+    }
+
+    /// A call for each column of a function, with that column.
+    fn set_calls(
+        &mut self,
+        name: &str,
+        args: Vec<Term>,
+    ) -> Result<Vec<(SetCall, Named)>, SqlError> {
+        let mut calls = Vec::new();
+        if let (Some(arrays), [document]) = (json::opener(name), &args[..])
+            && document.fits(Type::Jsonb)
+        {
+            for &array in arrays {
+                let parts = Expr::call(
+                    Operator::Json(array),
+                    vec![document.clone().to(Type::Jsonb)?],
+                    json::TEXTS,
+                );
+                let (call, ty) = self.set_call("unnest", vec![parts.into()])?;
+                let name = match (array, arrays) {
+                    (crate::JsonFunction::Keys, [_]) => name,
+                    (crate::JsonFunction::Keys, _) => "key",
+                    _ => "value",
+                };
+                let column = Named::new(
+                    name,
+                    Expr::Column(call.column, ty).cast(json::part_type(array)),
+                );
+                calls.push((call, column));
+            }
+            return Ok(calls);
+        }
+        // `unnest(a, b)` takes its arrays side by side.
+        let arguments = match name {
+            "unnest" if args.len() > 1 => args.into_iter().map(|arg| vec![arg]).collect(),
+            _ => vec![args],
+        };
+        for args in arguments {
+            let declared = args.first().map(Term::passed_on).unwrap_or_default();
+            let (call, ty) = self.set_call(name, args)?;
+            let column = Named {
+                declared,
+                ..Named::new(name, Expr::Column(call.column, ty))
+            };
+            calls.push((call, column));
+        }
+        Ok(calls)
     }
 
     /// A call, and the type of its values.
@@ -249,23 +288,4 @@ fn series(
     let next = operators::binary(&BinaryOperator::Plus, value, step_value)?.to(ty)?;
     let zero = Value::parse("0", step)?;
     Ok(Some((SetFunction::Series { next, zero }, args, ty)))
-}
-
-/// The expression `name(args)`.
-fn scalar_call(name: &str, args: &[&ast::Expr]) -> ast::Expr {
-    let unnamed = |&arg: &&ast::Expr| ast::FunctionArg::Unnamed(arg.clone().into());
-    ast::Expr::Function(ast::Function {
-        name: ast::Ident::with_quote('"', name).into(),
-        uses_odbc_syntax: false,
-        parameters: ast::FunctionArguments::None,
-        args: ast::FunctionArguments::List(ast::FunctionArgumentList {
-            duplicate_treatment: None,
-            args: args.iter().map(unnamed).collect(),
-            clauses: Vec::new(),
-        }),
-        filter: None,
-        null_treatment: None,
-        over: None,
-        within_group: Vec::new(),
-    })
 }

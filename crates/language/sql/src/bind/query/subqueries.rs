@@ -6,11 +6,11 @@
 use sqlparser::ast::{self, BinaryOperator, Expr as Written};
 
 use super::{Bound, Planner};
-use crate::bind::composites::row_fields;
+use crate::bind::composites::{compare_fields, row_fields};
 use crate::bind::term::Term;
 use crate::bind::{Named, operators};
 use crate::plan::{ColumnId, Computation, Computed, Plan, Quantifier};
-use crate::{Expr, Operator, SqlError, Type};
+use crate::{Expr, SqlError, Type};
 
 impl Planner<'_> {
     /// `None` if `written` is not one of the forms that hold a subquery.
@@ -83,20 +83,13 @@ impl Planner<'_> {
         query: &ast::Query,
         fails: bool,
     ) -> Result<Expr, SqlError> {
-        let fields = match row_fields(left) {
-            Some(_) if *operator != BinaryOperator::Eq => {
-                let construct = format_args!("comparing a row with a subquery by {operator}");
-                return Err(SqlError::unsupported(construct));
-            }
-            Some(fields) => fields,
-            None => vec![left],
-        };
+        let fields = row_fields(left).unwrap_or_else(|| vec![left]);
         let fields = self.terms_in(self.block.clause, &fields)?;
         let Bound { plan, outputs, .. } = self.query(query)?;
         if fields.len() != outputs.len() {
             return Err(SqlError::syntax("subquery has the wrong number of columns"));
         }
-        let (mut args, mut tests) = (Vec::new(), Vec::new());
+        let (mut args, mut pairs) = (Vec::new(), Vec::new());
         for (field, output) in fields.into_iter().zip(outputs) {
             let field = match field {
                 Term::Typed(expr, declared) if !expr.is_constant() => {
@@ -106,10 +99,12 @@ impl Planner<'_> {
                 }
                 constant => constant,
             };
-            tests.push(operators::binary(operator, field, output.term())?.condition("ANY")?);
+            pairs.push((field, output.term()));
         }
-        let test = Expr::connect(Operator::And, tests)
-            .ok_or_else(|| SqlError::syntax("a row with no fields"))?;
+        let test = match <[_; 1]>::try_from(pairs) {
+            Ok([(left, right)]) => operators::binary(operator, left, right)?.condition("ANY")?,
+            Err(pairs) => compare_fields(&operators::symbol(operator)?, &pairs)?,
+        };
         let any = Quantifier::Any(test.negated_if(fails));
         self.subquery(plan, any, args, Type::Boolean)
     }

@@ -2,9 +2,9 @@
 
 use sqlparser::ast::{self, BinaryOperator, WindowFrameBound, WindowFrameUnits, WindowType};
 
-use super::aggregates::is_aggregate;
 use super::expressions::positional;
 use super::{Clause, Planner};
+use crate::bind::aggregates::is_aggregate;
 use crate::bind::functions::missing;
 use crate::bind::operators;
 use crate::bind::term::{Term, unify, unify_results};

@@ -1,25 +1,21 @@
-//! Writes an expression as SQL.
-//!
-//! Binding the text does not always give the expression back, because the binder expands some
-//! functions and folds some casts. So whoever relies on the text must bind it and compare.
+//! Describes an expression in terms of SQL, for people to read. Nothing parses the text.
 
 use crate::bind::name_of_operator;
 use crate::{Column, Expr, Operator, TimeFunction, Value, quote_identifier};
 
-/// `None` if some operator in `expr` has no name of its own.
-pub(super) fn sql(expr: &Expr, columns: &[Column]) -> Option<String> {
+pub(super) fn describe(expr: &Expr, columns: &[Column]) -> String {
     let (operator, args, ty) = match expr {
-        Expr::Column(index, _) => return Some(quote_identifier(&columns.get(*index)?.name)),
-        Expr::Literal(Value::Null, ty) => return Some(format!("NULL::{ty}")),
+        Expr::Column(index, _) => return quote_identifier(&columns[*index].name),
+        Expr::Literal(Value::Null, ty) => return format!("NULL::{ty}"),
         Expr::Literal(value, ty) => {
             let text = value.to_string().replace('\'', "''");
-            return Some(format!("'{text}'::{ty}"));
+            return format!("'{text}'::{ty}");
         }
         Expr::Call(operator, args, ty) => (*operator, args, ty),
     };
-    let args = Option::<Vec<_>>::from_iter(args.iter().map(|arg| sql(arg, columns)))?;
+    let args = Vec::from_iter(args.iter().map(|arg| describe(arg, columns)));
     let list = args.join(", ");
-    Some(match (operator, &args[..]) {
+    match (operator, &args[..]) {
         (Operator::And, _) => format!("({})", args.join(" AND ")),
         (Operator::Or, _) => format!("({})", args.join(" OR ")),
         (Operator::Not, [arg]) => format!("(NOT {arg})"),
@@ -41,10 +37,11 @@ pub(super) fn sql(expr: &Expr, columns: &[Column]) -> Option<String> {
         (Operator::Time(TimeFunction::Extract(unit)), [arg]) => {
             format!("extract({unit:?} FROM {arg})")
         }
-        _ => match (name_of_operator(operator)?, &args[..]) {
-            (name, _) if name.starts_with(char::is_alphabetic) => format!("{name}({list})"),
-            (symbol, [left, right]) => format!("({left} {symbol} {right})"),
-            (symbol, _) => format!("({symbol} {list})"),
+        _ => match (name_of_operator(operator), &args[..]) {
+            (None, _) => format!("{operator:?}({list})"),
+            (Some(name), _) if name.starts_with(char::is_alphabetic) => format!("{name}({list})"),
+            (Some(symbol), [left, right]) => format!("({left} {symbol} {right})"),
+            (Some(symbol), _) => format!("({symbol} {list})"),
         },
-    })
+    }
 }
