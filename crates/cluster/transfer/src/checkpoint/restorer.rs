@@ -67,6 +67,7 @@ impl Restorer {
 
     async fn carry_all(&mut self, manifests: Vec<(Extent, Vec<usize>)>) -> Result<(), String> {
         let (blobs, source) = (&self.blobs.clone(), self.source);
+        let reader = self.saved_by.as_ref().unwrap_or(&self.program).clone();
         let (mut wanted, mut frozen) = (Vec::new(), Vec::new());
         let read = async |(address, aliases): (Extent, Vec<usize>)| {
             let read = async |store: &Store| Manifest::read(store, address).await;
@@ -78,7 +79,7 @@ impl Restorer {
             (manifest.pages).retain(|(alias, _), _| aliases.contains(alias));
             let hot = manifest.pages.iter().filter(|(_, it)| it.segment.is_none());
             wanted.extend(hot.map(|(name, page)| (page.content, *name)));
-            frozen.extend(SavedSegment::all_in(&manifest, self.program.view())?);
+            frozen.extend(SavedSegment::all_in(&manifest, reader.view())?);
         }
         wanted.sort_unstable();
         // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
@@ -103,9 +104,7 @@ impl Restorer {
                 let (pages, segment) = arrival?;
                 for ((alias, _), bytes) in pages {
                     let strings = match &segment {
-                        Some((saved, file)) => {
-                            saved.own_rows(&self.program, alias, file, &bytes)?
-                        }
+                        Some((saved, file)) => saved.own_rows(&reader, alias, file, &bytes)?,
                         None => vec![bytes],
                     };
                     for rows in strings {
