@@ -83,6 +83,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [One pack for each process](packs.md): fewer requests, nothing written for idle views, and a store that throttles.
+- [Splitting a hot key in place](splits-in-place.md): a cell sheds one key, and its searches stay open.
 - [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
 - [A second home for the duplicate filter](logged-filters.md): the control log, against the input log and the workers.
 - [Every cold start may be a clone](cold-starts.md): which reservations to keep, and for how long.

@@ -16,7 +16,7 @@ use skewproof_control::{
     TimeChange, ViewId, WorkerId,
 };
 use skewproof_hypercube::{CellIndex, Plan, Proposal};
-use skewproof_join::join_graph;
+use skewproof_join::{cells_to_rebuild, join_graph};
 use skewproof_net::{Outcome, SourceReport};
 use skewproof_query::View;
 
@@ -31,6 +31,8 @@ const CELLS_FOR_EACH_MOVE: usize = 40;
 const MIN_MOVES_AT_ONCE: usize = 4;
 /// Roughly how much of a checkpoint's size a replay of the log makes up for in a second.
 const REPLAYED_BYTES_A_SECOND: u64 = 100 << 20;
+/// Ends the reason for a migration in which some cell sheds rows.
+const IN_PLACE: &str = " (in place)";
 
 /// The changes that end `build` if it is over, or that replace the nodes which it has lost.
 pub fn conclude(
@@ -327,7 +329,9 @@ pub fn resync(state: &ControlState, view: ViewId, grid: &Grid) -> Option<Change>
 /// How much of a grid to build anew.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Scope {
-    /// Only the cells that lose rows under the new plan. The others are repartitioned in place.
+    /// Only the cells that lose rows which they cannot shed.
+    Least,
+    /// The cells that lose any rows under the new plan. The others are repartitioned in place.
     Disturbed,
     Whole,
 }
@@ -336,21 +340,25 @@ pub enum Scope {
 /// one that splits a hot key.
 pub fn migrate(
     loads: &mut CellCounts,
-    view: ViewId,
+    definition: &View,
     old: &Grid,
     Proposal { plan, reason }: Proposal,
     scope: Scope,
 ) -> Option<Change> {
     let places = loads.spread(plan.cells(), Some(old))?;
-    let disturbed = old.plan.disturbed_by(&plan);
-    let is_kept = |cell: usize| {
-        scope == Scope::Disturbed
-            && disturbed.get(cell) == Some(&false)
-            && old.cells[cell].worker == places[cell]
+    let (view, disturbed) = (definition.id, old.plan.disturbed_by(&plan));
+    let rebuilt = match scope {
+        Scope::Least => cells_to_rebuild(definition, &old.plan, &plan),
+        Scope::Disturbed => disturbed.clone(),
+        Scope::Whole => Vec::new(),
     };
+    let is_kept =
+        |cell: usize| rebuilt.get(cell) == Some(&false) && old.cells[cell].worker == places[cell];
     let worker = |cell: usize| (!is_kept(cell)).then_some(places[cell]);
-    let sources = (0..old.cells.len()).filter(|cell| !is_kept(*cell));
+    let sources = (0..old.cells.len()).filter(|cell| disturbed[*cell] || !is_kept(*cell));
     let workers = Vec::from_iter((0..places.len()).map(worker));
+    let mut reason = reason.trim_end_matches(IN_PLACE).to_owned();
+    reason.extend(sources.clone().any(is_kept).then_some(IN_PLACE));
     Some(Change::StartBuild {
         view,
         twins: twins::for_build(loads, view, Some(old), &workers),

@@ -14,7 +14,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skewproof_control::{
-    Build, Change, ControlState, Deployment, Grid, Layout, Lifecycle, ViewId, timing,
+    Build, Change, ControlState, Deployment, Grid, HistorySource, Layout, Lifecycle, ViewId, timing,
 };
 use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 use skewproof_join::join_graph;
@@ -64,8 +64,8 @@ pub struct ViewController {
     /// The pause after the last build, if it failed.
     retry_pause: Duration,
     /// A plan whose in-place repartition would have delayed a version for too long. The next build
-    /// uses it again, and replaces every cell.
-    deferred: Option<Proposal>,
+    /// uses it again, and replaces more cells.
+    deferred: Option<(Proposal, Scope)>,
     /// When the view last had no build.
     idle_at: Duration,
     /// How many workers there were when this controller last started a build.
@@ -363,7 +363,7 @@ impl ViewController {
     }
 
     /// Gives up a migration if some cell would hold up a version for too long to add the rows that
-    /// it gains. The plan is kept for the next build, which replaces every cell.
+    /// it gains. The plan is kept for the next build, which replaces more cells.
     fn defer_large_repartition(
         &mut self,
         review: &Review<'_>,
@@ -374,11 +374,20 @@ impl ViewController {
             return None;
         }
         let migration = (review.state.migrations.iter()).rfind(|(id, _)| *id == self.view);
-        self.deferred = Some(Proposal {
+        let proposal = Proposal {
             plan: Plan::clone(&build.grid.plan),
             reason: migration.map_or_else(String::new, |(_, it)| it.reason.clone()),
-        });
-        let why = "cells gain too much to add at once, so all will be rebuilt";
+        };
+        let is_kept = |at: usize| (build.grid.cells.get(at)).is_some_and(|it| !build.is_new(it));
+        let sheds = |source: &_| matches!(source, HistorySource::Cell(at) if is_kept(*at));
+        let (scope, why) = match build.sources.iter().any(sheds) {
+            true => (Scope::Disturbed, "too much moves to do it in place"),
+            false => (
+                Scope::Whole,
+                "cells gain too much to add at once, so all will be rebuilt",
+            ),
+        };
+        self.deferred = Some((proposal, scope));
         Some(vec![self.abort(why)])
     }
 
@@ -436,22 +445,21 @@ impl ViewController {
 
     /// A migration to a better plan, or to more even workers.
     fn improve(&mut self, review: &mut Review<'_>, grid: &Grid) -> Option<Change> {
-        let deferred = self.deferred.take().filter(|it| it.plan != *grid.plan);
+        let deferred = self.deferred.take().filter(|it| it.0.plan != *grid.plan);
         let may_plan = review.stability.since_change >= timing::STABLE_BEFORE_PLANNING
             && review.liveness.now >= self.next_planning;
-        let (proposal, scope) = match deferred {
-            Some(deferred) => (Some(deferred), Scope::Whole),
-            None if may_plan => (self.propose(review, grid), Scope::Disturbed),
-            None => (None, Scope::Disturbed),
-        };
-        let loads = &mut review.loads;
+        let proposal = deferred.or_else(|| may_plan.then(|| self.propose(review, grid))?);
+        let (loads, view) = (
+            &mut review.loads,
+            &review.state.layout.views[&self.view].view,
+        );
         match proposal {
-            Some(proposal) => builds::migrate(loads, self.view, grid, proposal, scope),
+            Some((proposal, scope)) => builds::migrate(loads, view, grid, proposal, scope),
             None => may_plan.then(|| builds::even_out(loads, self.view, grid))?,
         }
     }
 
-    fn propose(&mut self, review: &Review<'_>, grid: &Grid) -> Option<Proposal> {
+    fn propose(&mut self, review: &Review<'_>, grid: &Grid) -> Option<(Proposal, Scope)> {
         let Review {
             state, liveness, ..
         } = review;
@@ -477,9 +485,13 @@ impl ViewController {
         };
         let now_ms = now.as_millis() as u64;
         if is_refused && let Some(proposal) = self.planner.propose_for_memory(now_ms, &situation) {
-            return Some(proposal);
+            return Some((proposal, Scope::Disturbed));
         }
         let fingerprint = |n| Value::Int(n).fingerprint(&state.catalog.seed());
-        replanning.propose(&mut self.planner, now_ms, &situation, &fingerprint)
+        let proposal = replanning.propose(&mut self.planner, now_ms, &situation, &fingerprint)?;
+        match (cells.iter()).any(|cell| cell.stored_rows >= review.policy.sheds_from_rows) {
+            true => Some((proposal, Scope::Least)),
+            false => Some((proposal, Scope::Disturbed)),
+        }
     }
 }

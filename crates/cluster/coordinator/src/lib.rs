@@ -104,6 +104,8 @@ pub struct Policy {
     /// The longest that an in-place repartition may delay a version. If it would take longer, the
     /// cells are rebuilt instead.
     pub longest_repartition: Duration,
+    /// Hot keys are split in place once some cell stores this many rows. Smaller cells are as quickly rebuilt.
+    pub sheds_from_rows: u64,
     /// Decides when a view changes its plan.
     pub replanning: Arc<dyn Replanning>,
     /// How often the control state is logged, so that the control log can be trimmed.
@@ -129,6 +131,7 @@ impl Default for Policy {
             durable_checkpoints: true,
             private_checkpoints: false,
             longest_repartition: Duration::from_millis(400),
+            sheds_from_rows: 50_000,
             replanning: Arc::new(ByTraffic),
             entries_between_snapshots: 2048,
             witness_timeout: Duration::from_secs(30),

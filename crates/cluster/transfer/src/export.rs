@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use skewproof_control::{Grid, timing};
 use skewproof_hypercube::{CellIndex, Transfer};
-use skewproof_join::{Page, join_graph};
+use skewproof_join::{MovedKeys, Page, join_graph};
 use skewproof_net::Outcome;
 use skewproof_query::View;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -13,13 +13,16 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::shelf::ABSENT_PAUSE;
 use crate::{Pace, Routable, StateSender};
 
+/// A page is searched for moved values this many times as fast as its rows are sent.
+const SEARCHES_A_READ: u32 = 2;
+
 /// Which of `source`'s rows go to which cell of `new`. Every source must work this out from the
 /// same two grids, or a copied row would be sent twice or not at all.
 pub fn plan_transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> Transfer {
     // For each new cell, the old cell that is preferred as the sender of the rows that it needs.
     let beside: Vec<Option<CellIndex>> = if old.plan.has_shape_of(&new.plan) {
         // Each cell takes as many rows as it can from the old cell at the same index. A cell that
-        // is kept is not a source, so it is sent only the rows that it gains.
+        // is kept sends itself nothing, so it gets only the rows that it gains.
         (0..new.cells.len()).map(Some).collect()
     } else {
         let by_worker: BTreeMap<_, _> = old.cells.iter().map(|cell| cell.worker).zip(0..).collect();
@@ -32,18 +35,20 @@ pub fn plan_transfer(view: &View, old: &Grid, new: &Grid, source: CellIndex) -> 
 }
 
 /// Sends the rows of `pages`, a snapshot of one cell, as `transfer` directs. `sources` is the
-/// number of cells that are exporting, which sets the pace.
+/// number of cells that are exporting, which sets the pace. A cell that is `kept` comes with its index
+/// and the values that it sheds.
 pub async fn export(
     view: &View,
     sources: usize,
-    pages: Vec<Page>,
+    (pages, kept): (Vec<Page>, Option<(CellIndex, MovedKeys)>),
     transfer: Transfer,
     mut state_sender: StateSender,
     pace: Pace,
 ) -> Outcome {
     let all_pages = u32::try_from(pages.len() * sources).unwrap_or(u32::MAX);
     let page_spacing = timing::MAX_EXPORT_SPREAD.min(timing::EXPORT_PAGE_SPACING * all_pages)
-        / pages.len().max(1) as u32;
+        / pages.len().max(1) as u32
+        / kept.as_ref().map_or(1, |_| SEARCHES_A_READ);
     let (started, live_before) = (Instant::now(), pace.live_time());
     let mut due = started;
     for page in pages {
@@ -54,15 +59,19 @@ pub async fn export(
             sleep_until(due).await;
         }
         due += page_spacing;
+        if (kept.as_ref()).is_some_and(|(_, moved)| !moved.may_be_in(&page)) {
+            pace.step().await;
+            continue;
+        }
         let routable = loop {
             match page.try_inputs() {
                 Some(inputs) => break Routable::new(view, inputs),
                 None => sleep(ABSENT_PAUSE).await,
             }
         };
-        state_sender
-            .carry(routable.hand_over(state_sender.cells(), &transfer))
-            .await;
+        let rows = routable.hand_over(state_sender.cells(), &transfer);
+        let own = kept.as_ref().map(|(index, _)| *index);
+        state_sender.carry(rows.without_cell(own)).await;
         pace.step().await;
     }
     state_sender.finish().await

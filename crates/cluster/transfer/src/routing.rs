@@ -107,6 +107,13 @@ impl RoutedRows<'_> {
         self
     }
 
+    /// Gives `cell` no rows.
+    #[must_use]
+    pub fn without_cell(mut self, cell: Option<CellIndex>) -> Self {
+        cell.inspect(|cell| self.rows[*cell].clear());
+        self
+    }
+
     /// The encoded rows of `cell`, if it has any.
     pub fn encode(&self, cell: CellIndex) -> Option<Bytes> {
         self.encode_each(std::iter::once(cell)).next()?

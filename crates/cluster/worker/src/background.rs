@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use skewproof_checkpoint::Store;
 use skewproof_control::{
-    CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Saved, Version,
-    ViewId, WorkerId,
+    CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Placement, Saved,
+    Version, ViewId, WorkerId,
 };
 use skewproof_hypercube::Routes;
-use skewproof_join::{Program, Shelf, join_graph};
+use skewproof_join::{MovedKeys, Program, Shelf, join_graph};
 use skewproof_net::{Endpoint, SourceReport};
 use skewproof_transfer::{
     Base, Blobs, Destinations, Jobs, Pace, Restorer, Saver, StateSender, WorkerShelf, export,
@@ -121,12 +121,21 @@ impl Background {
                 let HistorySource::Cell(index) = *kind else {
                     continue;
                 };
-                let cell = old.cells.get(index).filter(|_| !self.jobs.has(&job));
+                let is_due =
+                    |it: &&Placement| cells.applied_by(it.id) == Some((view, build.grid.born));
+                let cell = old.cells.get(index).filter(is_due);
+                let Some(cell) = cell.filter(|_| !self.jobs.has(&job)) else {
+                    continue;
+                };
+                let is_kept = (build.grid.cells.get(index)).is_some_and(|it| !build.is_new(it));
+                let plans = is_kept.then_some((&*old.plan, &*build.grid.plan));
+                let moved = plans.and_then(|plans| MovedKeys::new(&deployment.view, plans, index));
                 let Some((program, pages)) =
-                    cell.and_then(|cell| cells.snapshot(cell.id, build.grid.born))
+                    cells.snapshot(cell.id, build.grid.born, moved.as_ref())
                 else {
                     continue;
                 };
+                let pages = (pages, moved.map(|moved| (index, moved)));
                 let transfer = plan_transfer(&deployment.view, old, &build.grid, index);
                 let state_sender = StateSender::new(
                     self.endpoint.clone(),
@@ -218,7 +227,7 @@ impl Background {
         let base = attempt.bases.of(view)?;
         let grid = layout.views.get(&view)?.grid_at(version)?;
         let index = grid.cells.iter().position(|it| it.id == cell)?;
-        let (program, pages) = cells.snapshot(cell, version)?;
+        let (program, pages) = cells.snapshot(cell, version, None)?;
         let saver = Saver {
             blobs: self.blobs.clone(),
             pace: self.pace.clone(),

@@ -19,7 +19,7 @@ use skewproof_control::{
     CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept, timing,
 };
 use skewproof_hypercube::StoredCell;
-use skewproof_join::{Cell, Page, Program, Shelf, has_paused_for_bytes, unless_absent};
+use skewproof_join::{Cell, MovedKeys, Page, Program, Shelf, has_paused_for_bytes, unless_absent};
 use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, LateRows, Load, Section, Setback, ViewWork, Work,
 };
@@ -161,6 +161,7 @@ impl Cells {
                 let old = before.remove(&cell).filter(|old| old.view == id);
                 let mut hosted = old.unwrap_or_else(new);
                 hosted.adopt(&grids);
+                hosted.prepare_shedding(cell, &grids);
                 if deployment.view.reads_views() {
                     hosted.adopt_derived(cell, &grids, layout.assignment.len() as u32);
                     dependents.push(cell);
@@ -570,11 +571,12 @@ impl Cells {
         }
     }
 
-    /// A cell's stored inputs, if it is at exactly `version`.
+    /// A cell's stored inputs, or at least those that have `moved`, if it is at exactly `version`.
     pub fn snapshot(
         &mut self,
         cell: CellId,
         version: Version,
+        moved: Option<&MovedKeys>,
     ) -> Option<(Arc<Program>, Vec<Page>)> {
         let hosted = self.cells.get_mut(&cell);
         let hosted = hosted.filter(|it| it.applied == version)?;
@@ -585,7 +587,11 @@ impl Cells {
             self.drop_view(view, Setback::Backlog(0));
             return None;
         }
-        Some((cell.program().clone(), cell.snapshot()))
+        let pages = match moved {
+            Some(moved) => cell.snapshot_for(moved),
+            None => cell.snapshot(),
+        };
+        Some((cell.program().clone(), pages))
     }
 
     /// Readers of a view that is recovering or behind are waiting for it, and so do not count as

@@ -22,8 +22,8 @@ use anyhow::Context;
 use skewproof_control::{
     CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId, timing,
 };
-use skewproof_hypercube::StoredRows;
-use skewproof_join::{Cell, FrozenSize, Inputs, Program};
+use skewproof_hypercube::{Plan, StoredRows};
+use skewproof_join::{Cell, FrozenSize, Program, Shedding};
 use skewproof_net::{Caller, Load, Part, Section};
 use skewproof_serve::Responder;
 use skewproof_slice::Sliced;
@@ -39,6 +39,9 @@ use crate::task::TaskCost;
 
 /// No row is expected to be inserted faster than this.
 const MIN_SECONDS_A_ROW: f64 = 100e-9;
+/// A cell sheds no more than one of its rows in so many, unless they are few.
+const ROWS_A_SHED_ROW: usize = 4;
+const FEW_SHED_ROWS: usize = 16 << 10;
 /// Each source has one load in flight to a cell, so only repeats can exceed this.
 const MAX_WAITING_LOADS: usize = 2048;
 
@@ -132,6 +135,8 @@ pub struct Hosted {
     /// The plan whose rows have been queued, and what the cell will gain under each later one.
     plan: GridId,
     repartitions: BTreeMap<GridId, Repartition>,
+    /// Those plans themselves.
+    plans: BTreeMap<GridId, Arc<Plan>>,
     /// Whether the build that created the cell is still running.
     takes_history: bool,
     pub derived: DerivedInput,
@@ -179,6 +184,7 @@ impl Hosted {
             queue: VecDeque::new(),
             loads: VecDeque::new(),
             plan: first.plan_id,
+            plans: [(first.plan_id, first.plan.clone())].into(),
             repartitions: BTreeMap::new(),
             takes_history: true,
             derived: DerivedInput::default(),
@@ -218,6 +224,20 @@ impl Hosted {
                     .unwrap_or_else(Repartition::new)
             });
             repartition.from = repartition.from.min(grid.from);
+        }
+    }
+
+    /// Works out what the cell `id` loses in each repartition that [`Self::adopt`] has just added.
+    pub fn prepare_shedding(&mut self, id: CellId, grids: &[&Grid]) {
+        (self.plans).retain(|plan, _| *plan == self.plan || self.repartitions.contains_key(plan));
+        for grid in grids {
+            if let Some(repartition) = self.repartitions.get_mut(&grid.plan_id)
+                && self.plans.insert(grid.plan_id, grid.plan.clone()).is_none()
+                && let Some((_, old)) = self.plans.range(..grid.plan_id).next_back()
+                && let Some((index, _)) = grid.copies().find(|(_, cell)| cell.id == id)
+            {
+                repartition.shedding = Shedding::new(self.program.view(), (old, &grid.plan), index);
+            }
         }
     }
 
@@ -417,6 +437,10 @@ impl Hosted {
                 assert!(cut.version > self.applied, "a version is applied once");
                 self.applied = cut.version;
                 self.queue.pop_front();
+                let shedding = (self.repartitions.values_mut()).find_map(|it| it.shedding.as_mut());
+                if let Some((shedding, contents)) = shedding.zip(self.contents.as_mut()) {
+                    contents.cell.survey(shedding);
+                }
             }
             Done::Load {
                 loading: Loading::Unfinished,
@@ -441,8 +465,7 @@ impl Hosted {
         let mut sections = std::mem::take(&mut next.sections);
         next.taken_bytes = sections.iter().map(|it| it.rows.len()).sum();
         sections.sort_by_key(|section| section.alias);
-        let gained = std::mem::take(&mut next.gained).into_values();
-        let gained = Vec::from_iter(gained.flat_map(|it| it.inputs));
+        let gained = Vec::from_iter(std::mem::take(&mut next.gained).into_values());
         if let Some(resync) = &mut self.resync {
             resync.before_version(&mut contents.cell, version);
         }
@@ -588,10 +611,13 @@ impl Hosted {
         let (plan, repartition) = self.repartitions.last_key_value()?;
         let (rows, time) = self.inserted;
         let each = (time.as_secs_f64() / rows.max(1) as f64).max(MIN_SECONDS_A_ROW);
-        Some((
-            *plan,
-            Duration::from_secs_f64(each * repartition.rows as f64),
-        ))
+        let shed = (repartition.shedding.as_ref()).map_or(0, Shedding::rows_found);
+        // Blank rows may never be freed, so a cell that would lose much of itself is better rebuilt.
+        let time = match shed > FEW_SHED_ROWS.max(self.size.1 / ROWS_A_SHED_ROW) {
+            true => Duration::MAX,
+            false => Duration::from_secs_f64(each * (repartition.rows + shed) as f64),
+        };
+        Some((*plan, time))
     }
 }
 
@@ -601,7 +627,7 @@ fn apply(
     (from, is_urgent): (Version, bool),
     cut: Rc<CutInfo>,
     sections: &[Section],
-    gained: Vec<Inputs>,
+    gained: Vec<Repartition>,
     resync: Option<Box<Resync>>,
     freeze: impl FnOnce(&mut Cell),
 ) -> anyhow::Result<Done> {
@@ -621,11 +647,7 @@ fn apply(
         cell.seal(baseline);
     }
     cell.expire(cut.time_micros);
-    if !gained.is_empty() {
-        cell.begin_history();
-        gained.into_iter().for_each(|inputs| cell.insert(&inputs));
-        cell.end_history();
-    }
+    gained.into_iter().for_each(|it| it.take_over(cell));
     cell.begin_era(cut.hold.era_of(view));
     let mut rows = 0;
     // The sections of one alias are inserted as one batch, so that their cache misses overlap.

@@ -175,23 +175,29 @@ impl Plan {
         self.axes().eq(other.axes())
     }
 
-    /// For each cell, whether it is *disturbed*: it may hold a row that `next` places differently,
-    /// and so must be rebuilt. The other cells can be repartitioned in place. They lose no row
-    /// under `next`, and gain only rows that the disturbed cells hold.
+    /// For each cell, whether it is *disturbed*: it may hold a row that `next` places differently.
+    /// The other cells lose no row under `next`, and gain only rows that the disturbed cells hold.
     pub fn disturbed_by(&self, next: &Plan) -> Vec<bool> {
         if !self.has_shape_of(next) {
             return vec![true; self.cells()];
         }
         let mut disturbed = vec![false; self.cells()];
-        for (old, new) in self.axes.iter().zip(&next.axes) {
-            let hot = old.splits.keys().chain(new.splits.keys());
-            for &value in hot.filter(|value| old.splits.get(value) != new.splits.get(value)) {
-                for cell in self.cells_meeting(&[(old.variable, value)]) {
-                    disturbed[cell] = true;
-                }
+        for moved in self.moved_by(next) {
+            for cell in self.cells_meeting(&[moved]) {
+                disturbed[cell] = true;
             }
         }
         disturbed
+    }
+
+    /// The variable and fingerprint of each value whose split differs in `next`, which has the same shape.
+    /// Some may come twice.
+    pub fn moved_by<'a>(&'a self, next: &'a Plan) -> impl Iterator<Item = (usize, u64)> {
+        self.axes.iter().zip(&next.axes).flat_map(|(old, new)| {
+            let hot = old.splits.keys().chain(new.splits.keys());
+            let moved = hot.filter(|value| old.splits.get(value) != new.splits.get(value));
+            moved.map(|value| (old.variable, *value))
+        })
     }
 
     /// Whether the plan keeps its invariant on `graph`.

@@ -12,6 +12,7 @@ use crate::failed::FailedStore;
 use crate::heavy::{HeavyKeys, HeavyPolicy};
 use crate::page::Content;
 use crate::plan::{Home, Relation};
+use crate::shed::Reseated;
 use crate::signed::{Collector, Leaders, Upkeep};
 use crate::storage::{Batch, Block, Factor, STRIDE, Table};
 use crate::word::{Boxes, Dictionary, NULL};
@@ -44,6 +45,7 @@ pub struct Cell {
     pub(crate) leaders: Leaders,
     /// Present once the cell may freeze rows.
     pub(crate) cold: Option<Box<Cold>>,
+    pub(crate) reseated: Reseated,
 }
 
 impl Cell {
@@ -83,6 +85,7 @@ impl Cell {
             deletions: Deletions::default(),
             leaders: Leaders::default(),
             cold: None,
+            reseated: Reseated::default(),
             program,
         }
     }
@@ -294,6 +297,7 @@ impl Cell {
         self.failed.expire(self.now);
         self.failed.seal(version);
         self.seal_cold(version);
+        self.reseated.seal(version);
     }
 
     /// Makes some heavy keys light, and any others that have too few fact rows. The join would take those
@@ -327,6 +331,8 @@ impl Cell {
             .for_each(|factor| factor.retain(from, pinned));
         self.heavy.retain(from, pinned);
         self.failed.retain(from, pinned);
+        let oldest = self.factors[0].marks().first();
+        self.reseated.retain(oldest.map_or(0, |it| it.version));
         if let Some(cold) = &mut self.cold {
             cold.retain(self.factors[0].marks());
         }

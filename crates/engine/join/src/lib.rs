@@ -26,6 +26,7 @@
 //! | `heavy` | the keys that fan out so far that their changes are applied on reading |
 //! | `expiry` | how records leave a recent range |
 //! | `cold` | how quiet rows freeze into segments, and thaw |
+//! | `shed` | how a cell gives up a hot key without being rebuilt |
 //! | `netting` | the difference between two sets of signed rows |
 //! | `deletions` | how a table forgets its deleted keys |
 //! | `failed` | the count of the records on which an expression fails |
@@ -55,6 +56,7 @@ mod project;
 mod read;
 mod sample;
 mod saved;
+mod shed;
 mod signed;
 mod storage;
 mod weight;
@@ -76,5 +78,6 @@ pub use page::Page;
 pub use plan::Program;
 pub use project::Projector;
 pub use read::{Bounds, Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
+pub use shed::{MovedKeys, Shedding, cells_to_rebuild};
 pub use storage::{STRIDE, prefetch};
 pub use weight::Weight;

@@ -64,6 +64,7 @@ impl Setup {
                 },
                 entries_between_snapshots: random.pick(&[8, 32, 128, 2048]),
                 longest_repartition: Duration::from_micros(random.pick(&[1, 400_000, 400_000])),
+                sheds_from_rows: 0,
                 ..Policy::default()
             },
             // A few runs outlast the cluster's longest timeouts.

@@ -63,9 +63,12 @@ impl Asker<'_> {
         let old_version = if old.from > since { version } else { since };
         let ask_old = self.questions(old, old_version);
         let ask_new = self.questions(new, version);
+        // A cell that sheds changes which of its groups are whole, so it is asked as two cells.
+        let sheds = (old.plan_id != new.plan_id).then(|| old.plan.disturbed_by(&new.plan));
         let is_kept = |cell: CellIndex| {
             let id = new.cells.get(cell).map(|it| it.id);
             old.copies_at(cell).any(|copy| Some(copy.id) == id)
+                && sheds.as_ref().is_none_or(|it| !it[cell])
         };
         let replaced = (0..old.cells.len()).filter(|cell| !is_kept(*cell));
         let retractions = replaced.filter_map(|cell| ask_old(cell, before(cell), None));

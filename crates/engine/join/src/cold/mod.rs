@@ -21,7 +21,7 @@
 //! | `file`, `column`, `block`, `filter`, `record` | a segment's bytes |
 //! | `layout`, `segment`, `liveness`, `cache` | what stays in memory |
 //! | `quiet`, `freeze`, `writer`, `sorter` | the way out |
-//! | `search`, `thaw`, `due` | the way back |
+//! | `search`, `thaw`, `due`, `moved` | the way back |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
 
 mod block;
@@ -33,6 +33,7 @@ mod filter;
 mod freeze;
 mod layout;
 mod liveness;
+mod moved;
 mod pages;
 mod quiet;
 mod record;

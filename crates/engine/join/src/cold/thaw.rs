@@ -75,7 +75,13 @@ impl Cell {
     }
 
     /// Thaws all the rows that have one of `len` keys in some of their columns.
-    fn thaw_matching(&mut self, table: usize, columns: &[usize], keys: &[Word], len: usize) {
+    pub(super) fn thaw_matching(
+        &mut self,
+        table: usize,
+        columns: &[usize],
+        keys: &[Word],
+        len: usize,
+    ) {
         let Some(tier) = self.frozen_tier(table).filter(|_| len > 0) else {
             return;
         };

@@ -89,6 +89,12 @@ impl PanePage {
         (0..keys - self.ranges.columns.len()).map(column).collect()
     }
 
+    /// Whether a key column passes a test for some pane. It must be before the ranges' columns.
+    pub fn has_key(&self, column: usize, test: impl Fn(Word) -> bool) -> bool {
+        let keys = self.key_columns(column + 1 + self.ranges.columns.len());
+        keys[column].iter().copied().any(test)
+    }
+
     /// Copies its keys, and lets go of the table.
     pub fn detach(&mut self, keys: usize) {
         self.keys = Keys::Copied(self.key_columns(keys));

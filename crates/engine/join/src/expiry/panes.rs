@@ -17,7 +17,7 @@ use super::tree::PaneTree;
 use crate::Program;
 use crate::payload::{Form, PayloadLayout};
 use crate::signed::{Used, weights};
-use crate::storage::{NO_ROW, Row, RowMut, Rows, STRIDE, Width};
+use crate::storage::{Block, NO_ROW, Row, RowMut, Rows, STRIDE, Width};
 use crate::word::{Boxes, Word};
 
 /// A pane starts with its expiry. Its second word has its row above the next pane of its list.
@@ -336,6 +336,30 @@ impl Panes {
             pane[0] = i64::MIN.cast_unsigned();
             rest = rest.rest(pane);
         }
+    }
+
+    /// Frees the panes of some rows, given with their heads. Returns copies, which name each row by its position.
+    pub fn take(&mut self, rows: impl Iterator<Item = (u32, Word)>) -> Block {
+        let (mut taken, mut slots) = (Block::new(self.slots.rows.width()), Vec::new());
+        for (position, (row, head)) in (0..).zip(rows) {
+            let mut rest = List::of(if is_list(head) { head } else { 0 });
+            while rest.len > 0 {
+                slots.push(rest.first);
+                rest = rest.rest(self.slots.rows.words(rest.first));
+            }
+            if let Some(tree) = self.trees.remove(&row) {
+                self.in_trees -= tree.len();
+                slots.extend(tree.into_slots());
+            }
+            for slot in slots.drain(..) {
+                self.slots.calendar.release(slot);
+                let pane = self.slots.rows.get_mut(slot);
+                pane.words[1] = position << 32;
+                taken.push(pane.as_row());
+                pane.words[0] = i64::MIN.cast_unsigned();
+            }
+        }
+        taken
     }
 
     /// Gives back the memory after the last pane.

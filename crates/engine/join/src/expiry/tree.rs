@@ -36,6 +36,10 @@ impl PaneTree {
         self.slots.len()
     }
 
+    pub fn into_slots(self) -> impl Iterator<Item = u32> {
+        self.slots.into_values()
+    }
+
     /// At most about this, which is reached if every pane contends.
     pub fn bytes_a_pane(layout: &PayloadLayout) -> usize {
         (1 + layout.extremes.len()) * ENTRY_BYTES

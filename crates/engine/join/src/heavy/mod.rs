@@ -193,6 +193,20 @@ impl HeavyKeys {
         self.active.keys().copied()
     }
 
+    /// The heavy keys that have a share in any of these root rows, or that pass a test.
+    pub fn concerned_by(
+        &self,
+        roots: &[u32],
+        test: impl Fn(DimensionKey) -> bool,
+    ) -> Vec<DimensionKey> {
+        let terms = roots.iter().flat_map(|root| self.terms(*root));
+        let slots = skewproof_hash::Set::from_iter(terms.map(|term| term.slot));
+        let keys = (self.active.iter()).filter(|(key, slot)| slots.contains(*slot) || test(**key));
+        let mut keys = Vec::from_iter(keys.map(|(key, _)| *key));
+        keys.sort_unstable();
+        keys
+    }
+
     /// Makes a key light from the next version on. The caller must add what is pending to the root rows.
     pub fn demote(&mut self, key: DimensionKey) -> &Heavy {
         let Some(slot) = self.active.remove(&key) else {

@@ -155,7 +155,7 @@ impl<'a> Reading<'a> {
     /// Whether an id can lose its entry, because rows leave the view or because they move.
     #[inline]
     pub fn ids_can_empty(&self) -> bool {
-        self.cell.cold.is_some() || self.view().rows_can_leave()
+        self.cell.cold.is_some() || self.cell.reseated.has_any_ever || self.view().rows_can_leave()
     }
 
     /// About how many ids a scan visits, hot and frozen.

@@ -194,6 +194,11 @@ impl Totals {
             .map_or(Vec::new(), Candidates::words)
     }
 
+    /// Forgets the counts that were too great for a row, which is being blanked.
+    pub fn forget_overflows(&mut self, row: u32, layout: &PayloadLayout) {
+        (0..=layout.counters.len()).for_each(|at| _ = self.overflows.remove(&(row, at)));
+    }
+
     /// Whether one of a row's counts is too great to be stored in it.
     pub fn has_overflow(&self, row: u32, layout: &PayloadLayout) -> bool {
         (0..=layout.counters.len()).any(|position| self.overflows.contains_key(&(row, position)))

@@ -160,7 +160,7 @@ impl Rows {
         self.page(page).words
     }
 
-    fn page(&self, page: usize) -> Batch<'_> {
+    pub fn page(&self, page: usize) -> Batch<'_> {
         let own = || Batch {
             width: self.width,
             words: &self.words[page],
@@ -276,18 +276,33 @@ impl Rows {
     /// Each page as it is now, with a version after which it has not changed. A page that has not
     /// been written since the last call has the same version as then.
     pub fn share(&mut self) -> impl Iterator<Item = (Arc<Block>, u64)> {
-        (0..self.words.len()).map(|page| {
-            let shared = self.shared[page].get_or_insert_with(|| {
-                self.shared_pages += 1;
-                let block = Block {
-                    width: self.width,
-                    words: std::mem::take(&mut self.words[page]),
-                    sums: std::mem::take(&mut self.sums[page]),
-                };
-                (Arc::new(block), self.changed_at)
-            });
-            shared.clone()
+        (0..self.words.len()).map(|page| self.share_page(page).clone())
+    }
+
+    fn share_page(&mut self, page: usize) -> &(Arc<Block>, u64) {
+        self.shared[page].get_or_insert_with(|| {
+            self.shared_pages += 1;
+            let block = Block {
+                width: self.width,
+                words: std::mem::take(&mut self.words[page]),
+                sums: std::mem::take(&mut self.sums[page]),
+            };
+            (Arc::new(block), self.changed_at)
         })
+    }
+
+    /// Returns what [`Self::changed_at`] will for a page, until it is next written.
+    pub fn watch(&mut self, page: usize) -> u64 {
+        self.share_page(page).1
+    }
+
+    /// A version after which a page has not changed, if one is known.
+    pub fn changed_at(&self, page: usize) -> Option<u64> {
+        Some(self.shared[page].as_ref()?.1)
+    }
+
+    pub fn width(&self) -> Width {
+        self.width
     }
 
     pub fn row_bytes(&self) -> usize {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 
 use rand::prelude::*;
 use skewproof_hypercube::{JoinGraph, Plan, Routes, Transfer};
-use skewproof_join::{Cell, HeavyPolicy, Inputs, Program, join_graph};
+use skewproof_join::{
+    Cell, HeavyPolicy, Inputs, MovedKeys, Program, Shedding, cells_to_rebuild, join_graph,
+};
 use skewproof_query::Value;
 
 use crate::naive::Answer;
@@ -29,6 +31,8 @@ struct Build {
     history: Vec<Parcel>,
     /// What the cells that are kept will gain.
     gained: Vec<Parcel>,
+    /// What they will lose.
+    shed: BTreeMap<usize, Shedding>,
 }
 
 /// Each cell's own rows by page, and how many inputs they cover.
@@ -117,11 +121,17 @@ impl Cluster {
         };
         let rest = self.rng.random_range(0..=build.history.len()) * self.rng.random_range(0..2);
         (build.history.split_off(rest).into_iter()).for_each(|parcel| build.take(parcel));
+        for (cell, shedding) in build.shed.iter_mut().filter(|_| self.rng.random_bool(0.5)) {
+            (self.grid.cells[*cell].as_mut().expect("a cell")).survey(shedding);
+        }
         let Some(mut build) = self.build.take_if(|build| build.history.is_empty()) else {
             return false;
         };
         for (cell, old) in build.grid.cells.iter_mut().zip(&mut self.grid.cells) {
             *cell = cell.take().or(old.take());
+        }
+        for (cell, shedding) in &build.shed {
+            (build.grid.cells[*cell].as_mut().expect("a cell")).shed(shedding);
         }
         (build.gained.iter()).for_each(|parcel| build.grid.insert(parcel));
         (self.grid, self.checkpoint.base) = (build.grid, None);
@@ -188,6 +198,11 @@ impl Cluster {
         };
         let (disturbed, mut history) = (self.grid.plan.disturbed_by(&plan), Vec::new());
         let is_restored = self.rng.random_bool(0.3);
+        let (view, mut shed) = (Arc::clone(self.program.view()), BTreeMap::new());
+        let rebuilt = match self.rng.random_bool(0.8) {
+            true => cells_to_rebuild(&view, &self.grid.plan, &plan),
+            false => disturbed.clone(),
+        };
         if is_restored {
             let decode =
                 |(_, alias, bytes): &Parcel| self.program.decode(*alias, bytes).expect("saved");
@@ -197,14 +212,24 @@ impl Cluster {
             }
         } else {
             for source in (0..disturbed.len()).filter(|&cell| disturbed[cell]) {
-                for page in self.grid.cells[source].as_mut().expect("a cell").snapshot() {
-                    history.extend(self.hand_over(&page.inputs(), source, &plan));
+                let (plans, sheds) = ((&self.grid.plan, &plan), !rebuilt[source]);
+                let moved = sheds.then(|| MovedKeys::new(&view, plans, source).expect("some"));
+                let cell = self.grid.cells[source].as_mut().expect("a cell");
+                let mut pages = cell.snapshot();
+                if let Some(moved) = moved {
+                    pages = cell.snapshot_for(&moved);
+                    pages.retain(|page| moved.may_be_in(page));
+                    shed.extend(Shedding::new(&view, plans, source).map(|it| (source, it)));
+                }
+                for page in pages {
+                    let parcels = self.hand_over(&page.inputs(), source, &plan).into_iter();
+                    history.extend(parcels.filter(|parcel| !sheds || parcel.0 != source));
                 }
             }
         }
         history.shuffle(&mut self.rng);
         let new = |cell| {
-            let is_new = is_restored || disturbed.get(cell) != Some(&false);
+            let is_new = is_restored || rebuilt.get(cell) != Some(&false);
             is_new.then(|| Cell::with_policy(Arc::clone(&self.program), self.policy))
         };
         let cells = (0..plan.cells()).map(new).collect();
@@ -213,6 +238,7 @@ impl Cluster {
             grid,
             history,
             gained,
+            shed,
         });
     }
 

@@ -19,8 +19,7 @@ pub trait Cells: Sync {
     /// The view's `on_error` for this read.
     fn on_error(&self) -> OnError;
 
-    /// Changes whenever the cell in this place is replaced, as it must be by a plan that
-    /// [disturbs](Plan::disturbed_by) it.
+    /// Changes whenever the cell in this place is replaced.
     fn identity(&self, cell: CellIndex) -> u64;
 
     /// Holds a later version of these very cells, if there is one already, and gives its number.

@@ -142,6 +142,12 @@ impl Held {
     }
 
     pub fn set_whole(&mut self, cell: CellIndex, key: Key, outcome: Outcome) {
+        // The cell that a group has moved from may answer after the one that it has moved to.
+        let is_here =
+            |it: &HeldGroup| matches!(it.location, GroupLocation::Whole(at) if at == cell);
+        if matches!(outcome, Ok(None)) && !self.groups.get(&key).is_none_or(is_here) {
+            return;
+        }
         let group = HeldGroup {
             location: GroupLocation::Whole(cell),
             row: self.accept(outcome),

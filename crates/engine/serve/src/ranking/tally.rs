@@ -79,7 +79,7 @@ pub(crate) struct Ceilings {
     precision: u8,
     by_id: Map<u32, f64>,
     /// For each id, a score under which its entry need not be reported, kept as the top half of an
-    /// `f32`. Thresholds only rise and a group's span is fixed for the life of a cell, so such a
+    /// `f32`. Thresholds only rise and a group's span changes only as its id is given up, so such a
     /// bound holds until the ceiling is lowered or the id is given up.
     skip_bounds: Vec<u16>,
 }

@@ -146,9 +146,16 @@ impl Grid {
         std::mem::take(&mut self.network().cost)
     }
 
-    /// Moves to `plan`, with empty cells where it disturbs the old. Returns what the others keep.
+    /// Moves to `plan`, with empty cells for those that it disturbs and that do not shed. Returns what the others keep.
     pub fn replace_cells(&mut self, plan: Plan) -> Kept {
-        let mut disturbed = self.plan.disturbed_by(&plan);
+        let (view, plans) = (self.program.view(), (&self.plan, &plan));
+        let mut disturbed = match self.version % 3 {
+            0 => self.plan.disturbed_by(&plan),
+            _ => skewproof_join::cells_to_rebuild(view, &self.plan, &plan),
+        };
+        for (index, cell) in (self.cells.iter_mut().enumerate()).filter(|it| !disturbed[it.0]) {
+            skewproof_join::Shedding::new(view, plans, index).inspect(|it| cell.shed(it));
+        }
         let mut network = self.network.lock().expect("no test panicked");
         if !self.plan.has_shape_of(&plan) || self.cells.is_empty() {
             disturbed = vec![true; plan.cells()];

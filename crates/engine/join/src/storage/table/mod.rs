@@ -125,6 +125,10 @@ impl Table {
         Width::of_words(self.keys)
     }
 
+    pub fn is_removable(&self) -> bool {
+        self.is_removable
+    }
+
     /// Makes room in the index for this many more keys.
     pub fn reserve(&mut self, keys: usize) {
         self.index.reserve(keys);

@@ -106,6 +106,7 @@ impl Responder {
                 Stage::NextNewWatch
             }
             Stage::FindChanges { since } => {
+                self.forget_reseated(reading.reseated_ids(earlier(since)?), &mut task.dirty);
                 let pass = Pass::new(
                     local,
                     &mut self.watches,
@@ -177,6 +178,18 @@ impl Responder {
             }
         };
         Ok(None)
+    }
+
+    /// Has every watch judge these entries afresh, since their groups may span other cells than before.
+    fn forget_reseated(
+        &mut self,
+        ids: impl Iterator<Item = u32> + Clone,
+        dirty: &mut Vec<WatchId>,
+    ) {
+        if ids.clone().next().is_some() {
+            let watches = self.watches.iter_mut().flat_map(|it| &mut it.watches);
+            (watches.flatten()).for_each(|watch| watch.forget_ids_at_once(ids.clone(), dirty));
+        }
     }
 
     fn start_new_watch(&mut self, local: Local<'_>, task: &mut Task, rows: &mut usize) -> Stage {

@@ -234,6 +234,15 @@ impl Watch {
         }
     }
 
+    /// The same for ids whose groups may no longer span cells. No ceiling of those may be left.
+    pub fn forget_ids_at_once(&mut self, ids: impl Iterator<Item = u32>, dirty: &mut Vec<WatchId>) {
+        if self.ceilings.is_some() {
+            ids.for_each(|id| self.forget_id(id));
+            dirty.extend((!self.is_dirty).then_some(self.id));
+            self.is_dirty = true;
+        }
+    }
+
     fn concerns(&self, key: &[Value]) -> bool {
         self.keys().contains(key) && self.search.admits(key)
     }

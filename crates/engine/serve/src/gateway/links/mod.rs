@@ -62,6 +62,8 @@ impl Link {
 /// How the cells have changed since the last version, when most of them have not.
 pub(crate) struct Replacement {
     pub old_plan: Arc<Plan>,
+    /// For each cell, whether some of its groups may have moved.
+    pub disturbed: Vec<bool>,
     /// For each place, whether a new cell has it.
     pub replaced: Vec<bool>,
 }
@@ -181,7 +183,11 @@ impl Links {
         }
         self.failed_records = cell_of_failed_records(view, cells.plan(), self.on_error);
         let old_plan = std::mem::replace(&mut self.plan, Arc::new(cells.plan().clone()));
-        Some(Replacement { old_plan, replaced })
+        Some(Replacement {
+            disturbed: old_plan.disturbed_by(&self.plan),
+            old_plan,
+            replaced,
+        })
     }
 
     /// Queues a command. Each `Open` must be matched by a `Close`, also before opening again.
