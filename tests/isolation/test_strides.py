@@ -15,6 +15,7 @@ QUERIES = [
     "SELECT k, sum(x) FROM s WHERE x BETWEEN {n} AND {n} + 9 GROUP BY k",
     "SELECT tag, count(*) FROM s WHERE tag = 't{n}' OR tag = 't1' GROUP BY tag",
     "SELECT k, n FROM main WHERE n > {n}",
+    "SELECT k, low FROM main WHERE low > 10 * {n} AND k IN (1, 2, 3, 5, 8, 13, 21, {n})",
     "SELECT k FROM t WHERE NOT EXISTS (SELECT 1 FROM s WHERE s.k = t.k AND x > 900 + {n})",
 ]
 
@@ -24,7 +25,7 @@ class Fleet:
 
     def __init__(self, cluster: Cluster, views: int) -> None:
         self.cluster, self.random, self.copy = cluster, Random(3), duckdb.connect()
-        main = "SELECT k, count(*) AS n FROM s GROUP BY k"
+        main = "SELECT k, count(*) AS n, min(x) AS low FROM s GROUP BY k"
         cluster.sql("CREATE STREAM s (k INT, x INT, tag TEXT); CREATE TABLE t (k INT)")
         cluster.sql(f"CREATE MATERIALIZED VIEW main WITH (priority = 'critical') AS {main}")
         self.copy.execute(f"CREATE TABLE s (k INT, x INT, tag TEXT); CREATE TABLE t (k INT); CREATE VIEW main AS {main}")
@@ -49,7 +50,7 @@ class Fleet:
 
 def test_a_read_after_a_write_sees_it_although_its_view_skips_versions(tmp_path: Path) -> None:
     with Cluster(tmp_path, "--stride-ms", 400, workers=2) as cluster:
-        fleet = Fleet(cluster, 10)
+        fleet = Fleet(cluster, 12)
         for _ in range(4):
             fleet.feed()
             assert Counter(cluster.sql("SELECT * FROM v0")) == Counter(fleet.copy.execute(fleet.queries[0]).fetchall())

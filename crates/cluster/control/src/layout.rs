@@ -242,8 +242,7 @@ impl Layout {
 
     /// The running builds, each with its view.
     pub fn builds(&self) -> impl Iterator<Item = (&Deployment, &Build)> {
-        self.views
-            .values()
+        (self.building().0.iter().map(|id| &self.views[id]))
             .filter_map(|view| Some((view, view.lifecycle.build()?)))
     }
 
@@ -255,7 +254,7 @@ impl Layout {
 
     /// Whether `grid` belongs to a running build.
     pub fn is_building(&self, grid: GridId) -> bool {
-        self.builds().any(|(_, build)| build.grid.id == grid)
+        self.building().1.contains(&grid)
     }
 
     /// Whether every cell of `grid` still has its worker.

@@ -1,16 +1,16 @@
 //! What follows from all of a layout's views together. It is worked out once for each layout, so that
 //! asking about one view never takes a pass over the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::{Arc, OnceLock};
 
-use crate::{Deployment, Layout, Stride, Version, ViewId, is_kept};
+use crate::{Deployment, GridId, Layout, Stride, Version, ViewId, is_kept};
 
 /// The place for a layout's index. A clone is empty, since layouts are cloned in order to be changed.
 #[derive(Default)]
 pub struct Indexed {
     index: OnceLock<Index>,
-    upstream: OnceLock<BTreeMap<ViewId, Upstream>>,
+    building: OnceLock<(Vec<ViewId>, BTreeSet<GridId>)>,
 }
 
 impl Clone for Indexed {
@@ -35,9 +35,13 @@ pub(crate) struct Index {
     pub running: usize,
 }
 
-/// All that can change the rows of the views that a dependent reads.
+/// All that can change the rows of the views that a dependent reads. It stays the same for as long as
+/// the dependent is deployed.
 #[derive(Default)]
-struct Upstream {
+pub struct Upstream {
+    dependent: ViewId,
+    /// The views that it reads directly.
+    sources: BTreeSet<ViewId>,
     streams: Vec<u64>,
     follows_time: bool,
 }
@@ -51,14 +55,16 @@ impl Layout {
                 (index.under_critical)
                     .extend(self.all_sources(critical).iter().map(|it| it.view.id));
             }
-            let is_prompt = |id: &ViewId, it: &Deployment| {
-                it.is_never_suspended() || index.under_critical.contains(id)
-            };
-            let has_prompt = |id: &ViewId| self.views.get(id).is_some_and(|it| is_prompt(id, it));
-            let mut prompt = BTreeSet::new();
+            let always = self
+                .views
+                .iter()
+                .filter(|(_, it)| it.is_never_suspended())
+                .map(|(id, _)| *id);
+            let always = BTreeSet::from_iter(always.chain(index.under_critical.iter().copied()));
+            let (has_prompt, mut prompt) = (|id: &ViewId| always.contains(id), BTreeSet::new());
             for (id, view) in &self.views {
                 let sources = || view.view.derived_aliases().map(|(_, source)| source);
-                if is_prompt(id, view) || (is_kept(*id) && sources().all(|it| has_prompt(&it))) {
+                if has_prompt(id) || (is_kept(*id) && sources().all(|it| has_prompt(&it))) {
                     prompt.insert(*id);
                 } else {
                     index.read_in_strides.extend(sources().filter(has_prompt));
@@ -74,6 +80,15 @@ impl Layout {
                 ..index
             }
         })
+    }
+
+    /// The views that have a build, and the grids of those.
+    pub(crate) fn building(&self) -> &(Vec<ViewId>, BTreeSet<GridId>) {
+        let builds = self
+            .views
+            .iter()
+            .filter_map(|(id, it)| Some((*id, it.lifecycle.build()?.grid.id)));
+        self.indexed.building.get_or_init(|| builds.unzip())
     }
 
     /// The views that the frames of a version in this stride are for.
@@ -99,41 +114,39 @@ impl Layout {
     pub fn is_read_in_strides(&self, view: ViewId) -> bool {
         self.index().read_in_strides.contains(&view)
     }
+}
 
-    /// Whether the sources of `dependent` may have changed since the version that it took before this
-    /// one. If not, no router asks them, and its cells wait for nothing from them. Every layout since the
-    /// version's cut gives the same answer, for as long as the dependent can use it.
-    pub fn is_stirred(&self, dependent: ViewId, version: Version, stride: &Stride) -> bool {
-        let upstream = self.indexed.upstream.get_or_init(|| self.find_upstream());
-        let Some(upstream) = upstream
-            .get(&dependent)
-            .filter(|_| stride.is_taken_by(dependent))
-        else {
-            return false;
+impl Upstream {
+    /// That of `dependent`.
+    pub fn of(dependent: &Deployment, layout: &Layout) -> Self {
+        let mut upstream = Self {
+            dependent: dependent.view.id,
+            sources: dependent.view.sources(),
+            ..Self::default()
         };
-        let since = stride.before(version, dependent) + 1..=version;
-        let has_moved = |(_, id)| {
-            (self.views.get(&id))
-                .is_none_or(|it| it.grids.iter().any(|grid| since.contains(&grid.from)))
-        };
-        upstream.follows_time
-            || upstream.streams.iter().any(|stream| stride.feeds(*stream))
-            || self.views[&dependent].view.derived_aliases().any(has_moved)
+        for source in layout.all_sources(dependent) {
+            upstream.follows_time |= !source.view.ranges.is_empty();
+            upstream
+                .streams
+                .extend(source.view.logged_streams().map(|it| it.id));
+        }
+        upstream.streams.sort_unstable();
+        upstream.streams.dedup();
+        upstream
     }
 
-    fn find_upstream(&self) -> BTreeMap<ViewId, Upstream> {
-        let of = |dependent: &Deployment| {
-            let mut upstream = Upstream::default();
-            for source in self.all_sources(dependent) {
-                upstream.follows_time |= !source.view.ranges.is_empty();
-                upstream
-                    .streams
-                    .extend(source.view.logged_streams().map(|it| it.id));
-            }
-            upstream.streams.sort_unstable();
-            upstream.streams.dedup();
-            (dependent.view.id, upstream)
+    /// Whether the sources may have changed since the version that the dependent took before this one.
+    /// If not, no router asks them, and its cells wait for nothing from them. Every layout since the
+    /// version's cut gives the same answer, for as long as the dependent can use it.
+    pub fn is_stirred(&self, layout: &Layout, version: Version, stride: &Stride) -> bool {
+        let since = stride.before(version, self.dependent) + 1..=version;
+        let has_moved = |id| {
+            (layout.views.get(id))
+                .is_none_or(|it| it.grids.iter().any(|grid| since.contains(&grid.from)))
         };
-        self.dependents().map(of).collect()
+        stride.is_taken_by(self.dependent)
+            && (self.follows_time
+                || self.streams.iter().any(|stream| stride.feeds(*stream))
+                || self.sources.iter().any(has_moved))
     }
 }

@@ -79,6 +79,7 @@ pub use layout::{
     Build, CellId, Deployment, Grid, GridId, HistorySource, Layout, Member, Placement, ReplayStart,
     ViewId, WorkerId,
 };
+pub use layout_index::Upstream;
 pub use lifecycle::{Lifecycle, Purpose};
 pub use logged_filters::{FilterPiece, LoggedFilter, LoggedFilters};
 pub use node::{Address, ClusterId, Node, Role, Thread, split_address};

@@ -94,6 +94,10 @@ pub const IDLE_CUT_INTERVAL: Duration = Duration::from_millis(200);
 /// A view that keeps up with the views it reads seems about this far behind, since heartbeats bring
 /// the news. Beyond that, versions are cut less often, and least often at twice as far.
 pub const USUAL_DEPENDENT_LAG: Duration = Duration::from_millis(200);
+/// How long to wait between two passes over so many views, when nothing is urgent.
+pub fn pause_for_views(views: usize) -> Duration {
+    Duration::from_micros(100 * views as u64).min(Duration::from_millis(500))
+}
 /// How often the leader fits the length of strides to the load.
 pub const STRIDE_REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 /// A shorter stride would save too little.

@@ -193,7 +193,9 @@ fn has_reader_to_spare(state: &ControlState, source: &Deployment) -> bool {
             && !state.can_replay(&it.view)
     };
     let is_built = |it: &&Deployment| source.emptied_at > 0 && it.serving().is_some();
-    let readers = (state.layout.dependents()).filter(|it| is_built(it) || is_only_record(it));
+    // A view reads only older ones.
+    let newer = state.layout.views.range(source.view.id..).map(|(_, it)| it);
+    let readers = newer.filter(|it| it.view.reads_views() && (is_built(it) || is_only_record(it)));
     let mut read = readers.flat_map(|it| state.layout.all_sources(it));
     let is_resumed = source.serving().is_none() && !state.lagging.contains_key(&source.view.id);
     is_resumed && !source.is_never_suspended() && read.any(|it| it.view.id == source.view.id)

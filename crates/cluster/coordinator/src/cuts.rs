@@ -32,6 +32,8 @@ const HOLD_SLACK: Version = 16;
 /// A gateway that is more than this many versions behind the frontier holds only the versions that
 /// it has pinned.
 const MAX_HOLD: Version = 256;
+/// Among very many views, only the builds of the newest few make an idle cluster cut sooner.
+const NEWEST_VIEWS_AWAITED: usize = 256;
 /// Of more dependents than this, a cut lists about one in so many.
 const MAX_ALWAYS_LISTED: usize = 3;
 const LISTED_DIVISOR: usize = 20;
@@ -107,10 +109,21 @@ pub fn interval(
     let mut grids = framed(state).filter_map(|view| view.serving());
     let awaited = !last.hold.stride.is_full() || grids.any(|grid| grid.from > last.version);
     let would_help = would_return_credit(state, liveness, last) || would_end_drain(state, last);
-    if has_input || awaited || would_help {
+    let layout = &state.layout;
+    let is_building = || {
+        let is_due = |it: &Deployment| it.serving().is_some_and(|grid| grid.from > last.version);
+        last.hold.stride.takers != Takers::All
+            && layout
+                .views
+                .values()
+                .rev()
+                .take(NEWEST_VIEWS_AWAITED)
+                .any(is_due)
+    };
+    if has_input || awaited || would_help || is_building() {
         busy
     } else {
-        busy.max(timing::IDLE_CUT_INTERVAL)
+        (busy.max(timing::IDLE_CUT_INTERVAL)).max(timing::pause_for_views(layout.views.len()))
     }
 }
 

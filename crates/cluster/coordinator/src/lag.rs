@@ -239,7 +239,8 @@ impl LagMonitor {
         if liveness.now < self.next_review {
             return Vec::new();
         }
-        self.next_review = liveness.now + timing::LAG_REVIEW_INTERVAL;
+        self.next_review = liveness.now
+            + timing::LAG_REVIEW_INTERVAL.max(timing::pause_for_views(state.layout.views.len()));
         let workers =
             CellCounts::new(&state.layout, &Suspects::new(&state.layout, liveness)).workers();
         let retry = self.retries.next(state, workers, liveness.now);

@@ -49,7 +49,7 @@ impl ReshapeDelay {
             it.suspension().is_some() && !it.has_let_go && it.options.memory_limit.is_none()
         };
         // If half the cells or more have been lost, no survivor is likely to have room to spare.
-        let is_pressed = missing < present
+        let is_pressed = (1..present).contains(&missing)
             && (!state.backpressure.is_empty() || state.layout.views.values().any(may_need_room));
         match !is_draining
             && !is_pressed

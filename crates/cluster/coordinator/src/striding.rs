@@ -18,7 +18,7 @@ use crate::liveness::Liveness;
 const FEWEST_VIEWS: usize = 16;
 /// With this many, a stride takes at least this long for each.
 const MANY_VIEWS: usize = 128;
-const TIME_A_VIEW: Duration = Duration::from_micros(50);
+const TIME_A_VIEW: Duration = Duration::from_micros(20);
 /// Strides grow while those views take more than this part of a node's thread, and shrink below that.
 const BUSY: f64 = 0.3;
 const CALM: f64 = 0.12;
@@ -82,15 +82,20 @@ impl Striding {
         let length = policy
             .stride
             .unwrap_or(self.length.max(least).min(timing::LONGEST_STRIDE));
-        let takers = match std::mem::take(&mut self.is_awaited) || now >= self.full_at + length {
-            _ if length.is_zero() => Takers::All,
-            true => Takers::OthersLate,
-            false => Takers::Prompt,
-        };
+        self.forget_cut_records(state);
+        // A version without records is cut for a reason that may concern any view.
+        let is_idle = self.last_records.is_empty()
+            && state.last_full() == state.head()
+            && now >= self.full_at + least;
+        let takers =
+            match std::mem::take(&mut self.is_awaited) || is_idle || now >= self.full_at + length {
+                _ if length.is_zero() => Takers::All,
+                true => Takers::OthersLate,
+                false => Takers::Prompt,
+            };
         if takers != Takers::Prompt {
             self.full_at = now;
         }
-        self.forget_cut_records(state);
         let fed = BTreeSet::from_iter(self.last_records.keys().map(|(_, stream)| *stream));
         Stride {
             takers,

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use skewproof_control::{CellId, Change, ControlState, Deployment, Layout, ViewId, is_kept};
+use skewproof_control::{
+    CellId, Change, ControlState, Deployment, Layout, ViewId, is_kept, timing,
+};
 use skewproof_hypercube::{StoredCell, Traffic};
 use skewproof_net::PlanStatus;
 
@@ -17,20 +19,25 @@ use crate::space::Space;
 use crate::suspects::Suspects;
 
 #[derive(Default)]
-pub struct Views(BTreeMap<ViewId, ViewController>);
+pub struct Views {
+    controllers: BTreeMap<ViewId, ViewController>,
+    /// The full version and the layout under which all were last asked, and when that was.
+    asked: ((u64, u64), Duration),
+}
 
 impl Views {
     /// Gives each new view a controller, and drops those of the views that have gone.
     pub fn adopt(&mut self, layout: &Layout, policy: &Policy) {
-        self.0.retain(|id, _| layout.views.contains_key(id));
+        self.controllers
+            .retain(|id, _| layout.views.contains_key(id));
         for (&id, deployment) in &layout.views {
             let new = || ViewController::new(&deployment.view, policy);
-            self.0.entry(id).or_insert_with(new);
+            self.controllers.entry(id).or_insert_with(new);
         }
     }
 
     pub fn observe(&mut self, view: ViewId, now: Duration, traffic: &Traffic) {
-        if let Some(controller) = self.0.get_mut(&view) {
+        if let Some(controller) = self.controllers.get_mut(&view) {
             controller.observe(now, traffic);
         }
     }
@@ -42,7 +49,7 @@ impl Views {
         cell: CellId,
         sample: StoredCell,
     ) {
-        if let Some(controller) = self.0.get_mut(&view) {
+        if let Some(controller) = self.controllers.get_mut(&view) {
             controller.stored.observe(now, cell, sample);
         }
     }
@@ -56,6 +63,16 @@ impl Views {
         policy: &Policy,
         stability: Stability,
     ) -> (Vec<Change>, bool) {
+        // Of very many views, each is looked at once for each full version or layout, and seldom between.
+        let (seen, pause) = (
+            (state.last_full(), state.layout.epoch),
+            timing::pause_for_views(self.controllers.len()),
+        );
+        let is_due = state.last_full() == state.head()
+            && (self.asked.0 != seen || liveness.now >= self.asked.1 + pause);
+        if is_due {
+            self.asked = (seen, liveness.now);
+        }
         let suspects = Suspects::new(&state.layout, liveness);
         let needed = Room::new(state, liveness).drains_that_must_wait();
         let mut loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
@@ -70,8 +87,12 @@ impl Views {
             stability,
             awaits_full: false,
         };
-        let views = self.0.iter_mut().zip(state.layout.views.values());
-        let views = views.filter(|((id, _), _)| state.head_for(**id) == state.head());
+        let views = self.controllers.iter_mut().zip(state.layout.views.values());
+        let views = views.filter(|((id, _), view)| {
+            is_due
+                || (state.head_for(**id) == state.head()
+                    && (view.lifecycle.build().is_some() || state.layout.is_prompt(**id)))
+        });
         let changes = views
             .flat_map(|((_, controller), deployment)| controller.next(&mut review, deployment));
         (changes.collect(), review.awaits_full)
@@ -86,11 +107,13 @@ impl Views {
         liveness: &Liveness,
         full: &str,
     ) -> Remedy {
-        let controller = self.0.get_mut(&view).filter(|_| !is_kept(view));
+        let controller = self.controllers.get_mut(&view).filter(|_| !is_kept(view));
         (controller.and_then(|it| it.remedy(layout, liveness, full))).unwrap_or_default()
     }
 
     pub fn status(&self, deployment: &Deployment) -> Option<PlanStatus> {
-        self.0.get(&deployment.view.id)?.status(deployment)
+        self.controllers
+            .get(&deployment.view.id)?
+            .status(deployment)
     }
 }

@@ -3,6 +3,7 @@
 //! Earlier views are known by the templates that were logged with them,
 //! so one that an earlier compiler read differently is simply of another family.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -30,14 +31,28 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
             (view.shared(&template.0.lifted, std::iter::empty()))
                 .is_some_and(|it| view.inheritance_from(&it).is_some())
         });
-    let shareable = shared_options(next, |view| {
-        state
-            .instances()
-            .get(&view)
-            .map_or(can_inherit, |it| it.can_inherit)
+    let shareable = LazyCell::new(|| {
+        shared_options(next, |view| {
+            state
+                .instances()
+                .get(&view)
+                .map_or(can_inherit, |it| it.can_inherit)
+        })
     });
+    // A new view can make only those leave that it reads.
+    let family = new
+        .into_iter()
+        .flat_map(|it| it.inner_views().iter().chain([&it.name]));
+    let read = BTreeSet::from_iter(
+        family
+            .filter_map(|name| next.view(name))
+            .flat_map(|it| it.sources()),
+    );
+    let is_addition = new.is_some() && next.replacements().is_empty();
+    let may_leave = |view| !is_addition || read.contains(view);
     let leaving = state.instances().iter().filter(|(view, it)| {
         it.wanted != **view
+            && may_leave(*view)
             && shareable.get(view) != state.layout.views.get(&it.wanted).map(|it| &it.options)
     });
     let instance = |view: &View| {

@@ -85,6 +85,8 @@ struct HostedView {
     gives_way: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
+    /// Set once it has had a cell here.
+    upstream: Option<skewproof_control::Upstream>,
     work: ViewWork,
 }
 
@@ -198,6 +200,10 @@ impl Cells {
         self.cells.values().map(|it| it.spare_bytes as u64).sum()
     }
 
+    pub fn len(&self) -> usize {
+        self.cells.len()
+    }
+
     pub fn has(&self, cell: CellId) -> bool {
         self.cells.contains_key(&cell)
     }
@@ -260,10 +266,15 @@ impl Cells {
                 awaiting.push(id);
             }
             let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
-            if !layout.is_stirred(hosted.view, version, stride) {
+            let view = self.views.entry(hosted.view).or_default();
+            let upstream = || skewproof_control::Upstream::of(&layout.views[&hosted.view], layout);
+            if !view
+                .upstream
+                .get_or_insert_with(upstream)
+                .is_stirred(layout, version, stride)
+            {
                 hosted.expect_no_changes();
             }
-            let view = self.views.entry(hosted.view).or_default();
             view.work.records += rows as u64;
             view.work.bytes += bytes as u64;
             if hosted.has(Input::Version) {

@@ -61,6 +61,9 @@ use crate::senders::Senders;
 const MAX_MESSAGES_AT_ONCE: usize = 256;
 /// Bounds the memory of derived frames that wait for a layout. A dropped one is sent again.
 const MAX_EARLY_FRAMES: usize = 4096;
+/// A worker with this many cells, of which none works, reviews them only once in this many ticks.
+const MANY_CELLS: usize = 128;
+const QUIET_TICKS_A_REVIEW: u64 = 4;
 /// Ends a turn even if the clock stands still.
 const MAX_TASKS_IN_A_TURN: usize = 256;
 
@@ -80,6 +83,7 @@ pub async fn run(
         member: None,
         invited_since: None,
         ticked_at: Instant::now(),
+        quiet_ticks: 0,
         senders: Senders::default(),
         assembly: Assembly::default(),
         cells: Cells::default(),
@@ -139,6 +143,8 @@ struct Worker {
     /// does not name its cluster.
     invited_since: Option<(Instant, Instant)>,
     ticked_at: Instant,
+    /// The ticks since a cell last worked.
+    quiet_ticks: u64,
     senders: Senders,
     assembly: Assembly,
     cells: Cells,
@@ -414,6 +420,7 @@ impl Worker {
         let Some(slice) = self.cells.run(kind, self.endpoint.host(), is_resting)? else {
             return Ok(());
         };
+        self.quiet_ticks = 0;
         if slice.was_resumed && slice.done.is_some() {
             let until = self.endpoint.host().now() + timing::WORKER_TURN;
             self.resting.insert(slice.cell, until);
@@ -531,7 +538,6 @@ impl Worker {
 
     fn tick(&mut self) {
         let now = Instant::now();
-        self.cells.forget_idle_readers(now);
         // A caller's inquiries cannot have been read during one long task.
         let since_tick = now - std::mem::replace(&mut self.ticked_at, now);
         (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
@@ -554,6 +560,12 @@ impl Worker {
                 self.endpoint.watch(router);
             }
         }
+        self.quiet_ticks += 1;
+        if self.cells.len() >= MANY_CELLS && self.quiet_ticks % QUIET_TICKS_A_REVIEW != 1 {
+            self.endpoint.report().ticks += 1;
+            return;
+        }
+        self.cells.forget_idle_readers(now);
         // This comes before the review, which may drop the very cell that is too large.
         for (view, cell, sample) in self.cells.samples(self.limits.memory, now) {
             (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));

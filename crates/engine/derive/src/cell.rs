@@ -8,6 +8,7 @@ use skewproof_join::{Cell, Reading, RootRows, STRIDE};
 use skewproof_query::{Expr, OnError, SqlError, Value};
 
 use crate::candidates::{Candidate, Relevance};
+use crate::interest::Interest;
 use crate::page::{Difference, Entry};
 use crate::{Derivation, Page, Request, Side};
 
@@ -29,6 +30,7 @@ struct Pass<'a> {
     /// The later of the two, which has a root row for every candidate.
     latest: Reading<'a>,
     relevance: Relevance,
+    interest: Interest<'a>,
     /// `None` if no group needs merging.
     spans: Option<&'a Spans>,
     page: Page,
@@ -73,6 +75,7 @@ impl Derivation {
             old,
             new,
             latest,
+            interest: Interest::new(&self.tests, latest),
             relevance: Relevance::new(self, latest),
             spans,
             page: Page::new(request.on_error),
@@ -107,7 +110,7 @@ impl Pass<'_> {
         let has_moves =
             (self.old.zip(self.new)).is_some_and(|(old, new)| new.moved_ids(old).next().is_some());
         for stride in candidates.chunks(STRIDE) {
-            let wanted = self.wanted(stride);
+            let wanted = self.wanted(stride, has_moves);
             let ids = Vec::from_iter(wanted.iter().map(|(id, _)| *id));
             let (old, new) = (self.read(self.old, &ids), self.read(self.new, &ids));
             for (((id, slice), old), new) in wanted.into_iter().zip(old).zip(new) {
@@ -167,7 +170,7 @@ impl Pass<'_> {
 
     /// Those candidates that the request is for and that may have changed, judged by their root
     /// rows alone.
-    fn wanted(&self, candidates: &[Candidate]) -> Vec<Wanted> {
+    fn wanted(&self, candidates: &[Candidate], has_moves: bool) -> Vec<Wanted> {
         let ids = Vec::from_iter(candidates.iter().map(|candidate| candidate.id));
         let mut wanted = Vec::new();
         self.latest.with_root_rows(&ids, |latest| {
@@ -178,7 +181,10 @@ impl Pass<'_> {
                         self.request.slices.has(slice)
                     });
                     let before = || old.filter(|old| at < old.ids.len())?.row(at);
+                    let rows = || [before(), latest.row(at)];
                     if is_asked
+                        && (candidate.id >= skewproof_join::FIRST_FROZEN_ID
+                            || self.interest.covers(rows, slice.is_none() && !has_moves))
                         && (!candidate.only_by_root
                             || self.relevance.matters(0, before(), latest.row(at)))
                     {

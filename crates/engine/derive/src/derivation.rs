@@ -34,6 +34,8 @@ pub struct Derivation {
     pub(crate) needs_count: bool,
     /// How far a row of an ordered source sees before it, and after it.
     pub(crate) reach: Option<[crate::reach::Reach; 2]>,
+    /// What a row must pass for the dependent to want it. See `interest.rs`.
+    pub(crate) tests: Vec<skewproof_query::ColumnTest>,
     is_cheap: bool,
 }
 
@@ -82,6 +84,7 @@ impl Derivation {
         Self {
             needs_count: matches!(source.shape, Shape::Bag | Shape::Ranked(_) | Shape::Ordered)
                 || aggregates.any(|(it, needed)| *needed && counts_copies(it)),
+            tests: crate::interest::tests_of(&source, &needed, &dependent),
             needed,
             reach: source
                 .ordering

@@ -28,6 +28,7 @@ mod candidates;
 mod cell;
 mod changes;
 mod derivation;
+mod interest;
 mod large_group;
 mod merger;
 mod ordered_group;

@@ -87,6 +87,16 @@ impl ColumnTest {
         }
     }
 
+    /// Whether a value of the column passes.
+    pub fn accepts(&self, value: &Value) -> bool {
+        match &self.accepted {
+            Accepted::OneOf(values) => values.binary_search(value).is_ok(),
+            Accepted::Compared(comparison, bound) => {
+                !value.is_null() && comparison.holds(value.cmp(bound))
+            }
+        }
+    }
+
     /// One spelling of it, which is the same for equal tests.
     pub fn to_expr(&self) -> Expr {
         let ty = if self.ty.is_integer() {

@@ -29,7 +29,7 @@ use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Deployment, Version, ViewId, WorkerId};
+use skewproof_control::{ControlState, Deployment, Upstream, Version, ViewId, WorkerId};
 use skewproof_derive::Slices;
 use skewproof_follower::Control;
 use skewproof_hypercube::Traffic;
@@ -61,6 +61,7 @@ struct Dependent {
     planned: Version,
     /// The view's `emptied_at`, and its sources' policies. A change to those calls for a new job.
     premises: (u64, Vec<OnError>),
+    upstream: Upstream,
     agenda: Rc<Agenda>,
     /// Set once its job has been started.
     outlet: Option<Rc<RefCell<Outlet>>>,
@@ -145,6 +146,7 @@ impl DerivedStreams {
         let dependent = self.dependents.entry(view).or_insert_with(|| Dependent {
             planned: through,
             premises: (deployment.emptied_at, policies(state, deployment).collect()),
+            upstream: Upstream::of(deployment, layout),
             agenda: Rc::default(),
             outlet: None,
         });
@@ -158,7 +160,7 @@ impl DerivedStreams {
         while version > dependent.planned {
             let stride = state.stride_at(version);
             let before = stride.before(version, view);
-            if layout.is_stirred(view, version, stride) {
+            if dependent.upstream.is_stirred(layout, version, stride) {
                 steps.insert(place, (before, version));
             }
             version = before;

@@ -185,7 +185,11 @@ fn strict(operator: Operator, values: &[Value], ty: Type) -> Result<Value, SqlEr
         (Operator::OneRow, [_]) => Ok(Value::Boolean(true)),
         (Operator::SignedZero, [Value::Double(double), Value::Int(signs), Value::Int(bits)]) => {
             let is_negative = *double == 0.0 && signs & bits != 0;
-            Ok(Value::Double(if is_negative { -0.0 } else { *double }))
+            Ok(Value::Double(if is_negative {
+                -0.0
+            } else {
+                *double + 0.0
+            }))
         }
         (Operator::Math(function), _) => function.apply(values, ty),
         (Operator::Text(function), _) => function.apply(values),

@@ -73,7 +73,7 @@ pub enum Operator {
     Zoned(super::Zoned),
     /// A BIGINT with a bit for each argument, lowest first, that is set if it is -0. Never NULL.
     NegativeZeros,
-    /// Its first argument, or -0 if that is a zero and the two others have a bit in common.
+    /// Its first argument, but a zero is -0 exactly if the two others have a bit in common.
     SignedZero,
 }
 
