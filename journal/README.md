@@ -75,6 +75,8 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Recovery under load](recovery-under-load.md): why subscriptions starved a recovery, and how a worker shares its thread.
 - [Second copies](replicas.md): how a slow copy is left behind, and one copy against two at full size.
 - [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
+- [Strides](strides.md): ordinary views take several versions at once, their rows travel apart, and pins are for one view.
+- [Sharing found on compiled plans](sharing-compiled-plans.md): open templates, and leaving a shared view whose input has been trimmed.
 - [Keeping one view from delaying the others](views-apart.md): a queue for each cell, slices on their own stacks, and deferral on routers.
 - [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
 - [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.

@@ -10,3 +10,5 @@ the shared view suspended, and all eight were gone for good.
 **The test.** `test_views_of_a_recent_range_are_not_shared_if_their_stream_has_a_retention` in [`test_sharing.py`](../tests/views/test_sharing.py). The test there of one more view had used such a stream, and now uses one without a retention.
 
 **The cost.** Copies of such a view each take their own memory and time. The stored format is 25.
+
+**Since then.** Such views are [shared again](sharing-compiled-plans.md), and that test has been replaced.

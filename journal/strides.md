@@ -1,0 +1,38 @@
+# Strides: many ordinary views beside a critical one
+
+## The problem
+
+At a tenth of the feed, 150 varied views left the critical view 46 s stale, and 2,000 empty views took 5.9 cores. Every view paid at every version in every role, and overload fed itself:
+
+- A deferred view decoded the input again by itself, and stayed deferred for as long as it was behind.
+- Each lagging view's subscriber pinned a version in all views, and each pin has its own copy of changed rows.
+- Each dependent asked its sources at every version, and each cut listed every dependent.
+- Questions about one view, such as whether it is urgent, took a pass over all views.
+
+## The options
+
+| design | verdict |
+|---|---|
+| Cut less often | It is simplest, but makes the critical view as stale as the others. |
+| Keep every version, but wake a cell only when it has rows or a reader | It helps only idle views. A view with a few rows in each version still pays for 50 routings, seals and rounds a second. |
+| A pace for each view | A transaction needs one version of all views, and a dependent needs its sources' versions. Cuts would have to name every view. |
+| Two classes of version for the whole cluster | Chosen. A cut lists the few prompt views, and no state is kept for the others. |
+
+Only the last was built. Within it:
+
+- **Late rows have a call of their own.** In the frame of the full version, routing thousands of views would hold up the critical view at each stride.
+  The existing deferred rows are lost with their router, and their view is then built again, which is no way to treat 4,000 views. So cuts say how far late rows have been delivered, and a new router routes those strides again.
+- **The records are indexed, and not the filters.** Sorting each tested column of a batch serves equalities, lists and ranges alike, keeps no state, and needs no upkeep when views come and go.
+- **A router sheds by a deadline.** It routes the cheapest views first, and defers what is left after 2 s. The cost model that frames use has an exemption for negligible views, which 4,000 of them would pass four times over.
+- **Quiet dependents are known from the control log.** Cuts name the streams that have records. Having workers report which cells changed would also cover filters that match nothing, but needs a watermark for each level of views.
+- **Pins name their view**, up to 16 for a version. Beyond that a pin is for all views that are not urgent, since every frame repeats the list.
+
+## What it costs
+
+A transaction on a busy cluster waits up to 0.64 s for a full version, even if it then reads only a critical view. A gateway holds every version since the last full one, so a critical view keeps undo records for up to twice as many.
+A view with inner views takes about two strides for each level to be built.
+
+## Wrong guesses
+
+- The index of a layout was reset only when the layout was cloned. One that was changed in place kept a stale index, and the simulator's audit disagreed with the nodes on seed 37 of the first 40.
+- After the two known quadratic questions were gone, 30% of an idle cluster's time was still in a third, `ReshapeDelay::workers`. Only the profile showed it.
