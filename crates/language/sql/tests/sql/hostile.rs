@@ -103,7 +103,8 @@ fn extremes(ty: Type) -> Vec<Value> {
         Type::Text => ["", "é", "12", "%\\", "2024-01-01"].map(Value::from).into(),
         Type::Date => [0, -719_163, i32::MIN, i32::MAX].map(Value::Date).into(),
         Type::Timestamp => [0, -1, i64::MIN, i64::MAX].map(Value::Timestamp).into(),
-        _ => unreachable!("no stream of the schema has a column of {ty}"),
+        // Only inner views and unions have columns of other types.
+        _ => return Vec::new(),
     };
     values.push(Value::Null);
     values
@@ -112,6 +113,10 @@ fn extremes(ty: Type) -> Vec<Value> {
 /// Evaluates a view's expressions on extreme records. Small batches have no failure to hide a kernel behind.
 fn exercise(view: &View, picks: &[Index]) {
     for alias in &view.aliases {
+        if (alias.stream.columns.iter()).any(|it| extremes(it.ty).is_empty()) {
+            assert!(alias.stream.is_signed || alias.stream.is_union());
+            continue;
+        }
         let columns = alias
             .stream
             .columns
