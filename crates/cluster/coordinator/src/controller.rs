@@ -17,7 +17,7 @@ use skewproof_control::{
     Build, Change, ControlState, Deployment, Grid, HistorySource, Layout, Lifecycle, ViewId, timing,
 };
 use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
-use skewproof_join::join_graph;
+use skewproof_join::{can_shed, join_graph};
 use skewproof_net::PlanStatus;
 use skewproof_query::{Value, View};
 
@@ -83,7 +83,8 @@ impl ViewController {
         let graph = join_graph(view);
         Self {
             view: view.id,
-            planner: Planner::new(graph.clone(), policy.partitioning.clone()),
+            planner: Planner::new(graph.clone(), policy.partitioning.clone())
+                .with_shedding(can_shed(view)),
             graph,
             next_planning: Duration::ZERO,
             next_build: Duration::ZERO,

@@ -78,6 +78,6 @@ pub use page::Page;
 pub use plan::Program;
 pub use project::Projector;
 pub use read::{Bounds, Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
-pub use shed::{MovedKeys, Shedding, cells_to_rebuild};
+pub use shed::{MovedKeys, Shedding, can_shed, cells_to_rebuild};
 pub use storage::{STRIDE, prefetch};
 pub use weight::Weight;

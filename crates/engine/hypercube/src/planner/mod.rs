@@ -141,6 +141,8 @@ pub struct Planner {
     /// Whether the view's plan came from [`Planner::guess`], and no full sample has been seen
     /// since.
     is_guessing: bool,
+    /// Whether cells can give up values of the group keys without being rebuilt.
+    sheds: bool,
 }
 
 /// A better plan that has not yet repaid a move.
@@ -181,9 +183,16 @@ impl Planner {
             pending: None,
             misshapen_since_ms: None,
             is_guessing: false,
+            sheds: false,
             graph,
             partitioning,
         }
+    }
+
+    /// Says whether cells can give up values of the group keys without being rebuilt.
+    #[must_use]
+    pub fn with_shedding(self, sheds: bool) -> Planner {
+        Planner { sheds, ..self }
     }
 
     /// A plan for a view that has none. It spreads no hot value, and may rest on no traffic at all.
@@ -389,8 +398,12 @@ impl Planner {
             true => MoveCost::of_urgent_relief,
             false => MoveCost::new,
         };
+        // A cell that sheds leaves its other frozen rows where they are.
+        let is_shed = |(variable, _)| self.sheds && self.graph.grouped.contains(&variable);
+        let (is_in_place, mut cells) = (self.plan.moved_by(&plan).all(is_shed), cells.to_vec());
+        (cells.iter_mut()).for_each(|cell| cell.has_frozen_rows &= !is_in_place);
         (is_better && self.has_room_for_relief(&plan)).then(|| Move {
-            cost: price(cells, &self.plan.disturbed_by(&plan)),
+            cost: price(&cells, &self.plan.disturbed_by(&plan)),
             plan,
             forecast,
         })

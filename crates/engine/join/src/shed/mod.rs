@@ -20,7 +20,7 @@ mod survey;
 
 use std::sync::Arc;
 
-pub use moved::{MovedKeys, cells_to_rebuild};
+pub use moved::{MovedKeys, can_shed, cells_to_rebuild};
 use skewproof_hypercube::{CellIndex, Plan, Routes};
 use skewproof_query::View;
 

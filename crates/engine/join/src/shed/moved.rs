@@ -12,11 +12,15 @@ use crate::storage::Batch;
 use crate::word::{Boxes, SIGN, Word, is_integer, is_plain};
 use crate::{Page, join_graph};
 
+/// Whether the view's cells can shed values of its group keys. A table's deletions, a ranking's leaders and
+/// readers' distinct values are kept beside the rows, and would be left behind.
+pub fn can_shed(view: &View) -> bool {
+    view.table().is_none() && view.ranking().is_none() && view.keys.len() == view.group_keys
+}
+
 /// For each cell of `old`, whether it must be replaced for `new`. The others change in place.
 pub fn cells_to_rebuild(view: &View, old: &Plan, new: &Plan) -> Vec<bool> {
-    // A table's deletions, a ranking's leaders and readers' distinct values are kept beside the rows.
-    let is_plain = view.table().is_none() && view.ranking().is_none();
-    if !(is_plain && view.keys.len() == view.group_keys && old.has_shape_of(new)) {
+    if !(can_shed(view) && old.has_shape_of(new)) {
         return old.disturbed_by(new);
     }
     // Failed records go where NULL does.
