@@ -2,7 +2,7 @@
 //!
 //! A filter on whole keys takes two bytes a row, which is too much to hold for every segment. Often
 //! one column is enough: a new job's tasks are in no old segment. So each filter lies in the segment's
-//! file, is held in memory only while it turns keys away, and is read again once blocks are read in vain.
+//! file, is held in memory only while it turns keys away, and is read again once blocks are searched in vain.
 
 use std::ops::Range;
 use std::sync::OnceLock;
@@ -26,8 +26,8 @@ const SALTS: Bucket = [
 const KEYS_A_BUCKET: usize = 16;
 /// That many keys set about this many of a bucket's bits.
 const ONES_A_BUCKET: usize = 101;
-/// Reading a block costs about as much as reading this much more of a filter.
-const BYTES_A_READ: u64 = 8 << 10;
+/// Seeking a key in a block costs about as much as reading this much more of a filter.
+const BYTES_A_SEARCH: u64 = 256;
 
 fn place(buckets: &[Bucket], hash: u64) -> usize {
     (((hash >> 32) * buckets.len() as u64) >> 32) as usize
@@ -47,6 +47,14 @@ impl Probe {
     }
 }
 
+fn ones(buckets: &[Bucket]) -> usize {
+    buckets
+        .as_flattened()
+        .iter()
+        .map(|it| it.count_ones() as usize)
+        .sum()
+}
+
 pub(super) struct FilterWriter(Vec<Bucket>);
 
 impl FilterWriter {
@@ -63,6 +71,11 @@ impl FilterWriter {
         (self.0[at].iter_mut().zip(Probe::new(hash).1)).for_each(|(bits, bit)| *bits |= bit);
     }
 
+    /// Whether most rows have keys of their own.
+    pub fn is_crowded(&self) -> bool {
+        ones(&self.0) * 2 > self.0.len() * ONES_A_BUCKET
+    }
+
     /// Shrinks it to suit its distinct keys, and appends it to `out`. One that `is_optional` is kept
     /// only if that makes it much smaller.
     pub fn finish(self, set: usize, is_optional: bool, out: &mut Vec<u8>) -> Option<Filter> {
@@ -70,11 +83,7 @@ impl FilterWriter {
         while let (pairs, []) = buckets.as_chunks::<2>() {
             let merged = |[a, b]: &[Bucket; 2]| std::array::from_fn(|lane| a[lane] | b[lane]);
             let half: Vec<Bucket> = pairs.iter().map(merged).collect();
-            let ones = half
-                .as_flattened()
-                .iter()
-                .map(|it| it.count_ones() as usize);
-            if ones.sum::<usize>() > half.len() * ONES_A_BUCKET {
+            if ones(&half) > half.len() * ONES_A_BUCKET {
                 break;
             }
             buckets = half;
@@ -95,7 +104,7 @@ impl FilterWriter {
             range: start as u64..out.len() as u64,
             buckets: OnceLock::from(buckets),
             rejected: AtomicUsize::new(0),
-            reads_in_vain: AtomicUsize::new(0),
+            searches_in_vain: AtomicUsize::new(0),
         })
     }
 }
@@ -107,7 +116,7 @@ pub(super) struct Filter {
     buckets: OnceLock<Vec<Bucket>>,
     /// Both since the last review.
     pub rejected: AtomicUsize,
-    reads_in_vain: AtomicUsize,
+    searches_in_vain: AtomicUsize,
 }
 
 impl Filter {
@@ -136,9 +145,11 @@ impl Filter {
         (self.rejected).store(self.rejected.load(Relaxed) + before - keys.len(), Relaxed);
     }
 
-    /// Notes a read that it might have saved, and loads it once those have cost as much as that does.
-    pub fn note_read_in_vain(&self, file: &dyn SegmentFile) {
-        if self.reads_in_vain.fetch_add(1, Relaxed) as u64 >= self.file_bytes() / BYTES_A_READ {
+    /// Notes some searches that it might have saved, and loads it once those have cost as much as that does.
+    pub fn note_in_vain(&self, searches: usize, file: &dyn SegmentFile) {
+        if (self.searches_in_vain.fetch_add(searches, Relaxed) + searches) as u64
+            > self.file_bytes() / BYTES_A_SEARCH
+        {
             let bytes = read_piece(file, self.range.clone());
             let buckets = bytes.as_chunks().0.as_chunks().0.iter();
             let buckets = buckets.map(|lanes: &[[u8; 4]; 8]| lanes.map(u32::from_le_bytes));
@@ -152,6 +163,6 @@ impl Filter {
         if self.buckets.get().is_some_and(|all| rejected < all.len()) {
             self.buckets.take();
         }
-        *self.reads_in_vain.get_mut() = 0;
+        *self.searches_in_vain.get_mut() = 0;
     }
 }

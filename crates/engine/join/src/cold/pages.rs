@@ -18,7 +18,8 @@ use crate::{Cell, Malformed, Page, Program};
 
 /// The numbers of hot pages are below this, and those of failed records far above.
 const FIRST_PAGE: u32 = 1 << 30;
-/// A stored reference names the encoding of its blocks and records.
+/// A stored reference names the encoding of its blocks and records. That includes the words of values,
+/// and the places of relations in a row.
 const ENCODING: u8 = 1;
 
 #[derive(Clone)]

@@ -16,6 +16,8 @@ use crate::word::Word;
 
 /// Reading a block counts as this many units of work.
 const UNITS_A_READ: usize = 128;
+/// And costs about as much as seeking this many keys in it.
+const SEARCHES_A_READ: usize = 32;
 /// The disk is asked for at most this many blocks ahead.
 const BLOCKS_AHEAD: usize = 256;
 
@@ -150,7 +152,7 @@ impl Cold {
             for keys in blocks.chunk_by(|a, b| a.0 == b.0) {
                 let address = keys[0].0;
                 let cached = self.blocks.get(tier.cache_key(address));
-                let mut is_in_vain = cached.is_none();
+                let (was_read, mut in_vain) = (cached.is_none(), 0);
                 let block = &cached.unwrap_or_else(|| self.block(tier, address));
                 for &(_, key) in keys {
                     let words = |row| columns.iter().map(move |&column| block.word(row, column));
@@ -158,7 +160,7 @@ impl Cold {
                     let first = partition_point(0..block.rows, |row| compare(row).is_lt());
                     let equal = (first..block.rows).take_while(|row| compare(*row).is_eq());
                     let rows = first..first + equal.count();
-                    is_in_vain &= rows.is_empty();
+                    in_vain += usize::from(rows.is_empty());
                     visit(Match {
                         key,
                         address,
@@ -166,12 +168,13 @@ impl Cold {
                         rows,
                     });
                 }
-                if is_in_vain {
+                in_vain += SEARCHES_A_READ * usize::from(was_read && in_vain == keys.len());
+                if in_vain > 0 {
                     let Segment { filters, file, .. } = &tier.segments[address.segment];
                     let applies = |set: usize| sought.places(&tier.layout.filters[set].0).is_some();
                     let absent = filters.iter().filter(|it| it.memory_bytes() == 0);
                     (absent.filter(|it| applies(it.set)))
-                        .for_each(|it| it.note_read_in_vain(&**file));
+                        .for_each(|it| it.note_in_vain(in_vain, &**file));
                 }
             }
         }

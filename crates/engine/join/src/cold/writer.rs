@@ -168,7 +168,27 @@ impl SegmentWriter {
         shelf: &dyn Shelf,
         (serial, first_id): (u64, u32),
     ) -> (Segment, Vec<u32>) {
-        let writers = self.filters.into_iter().enumerate();
+        // If the columns that a table is joined on nearly make a key, a filter on more would add little.
+        let is_needless = |set: usize| {
+            let (own, mut others) = (
+                &layout.filters[set].0,
+                self.filters.iter().zip(&layout.filters),
+            );
+            others.any(|(other, (columns, is_optional))| {
+                let is_within =
+                    columns.len() < own.len() && columns.iter().all(|it| own.contains(it));
+                is_within
+                    && !is_optional
+                    && other.is_crowded()
+                    && !matches!(layout.role, Role::Root)
+            })
+        };
+        let needless = Vec::from_iter((0..self.filters.len()).map(is_needless));
+        let writers = self
+            .filters
+            .into_iter()
+            .enumerate()
+            .filter(|(set, _)| !needless[*set]);
         let finish = |(set, it): (usize, FilterWriter)| {
             it.finish(set, layout.filters[set].1, &mut self.bytes)
         };
