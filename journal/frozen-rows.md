@@ -20,3 +20,34 @@ Only the last of these was built. The others were ruled out on paper.
 
 A move is shown to readers as an entry that vanishes and another that appears, in one version. Subscriptions already handled both. Views on views did not:
 a router keeps the last part that it is told of, so the cell now pairs the two ids by key.
+
+## The format
+
+The rows are those of a million preloaded `lifecycle` tasks: `task_peaks`' two input tables, and its results sorted both by job and by machine. Parquet (with zstd) and RocksDB (with LZ4 and filters of 10 bits) were driven from Python,
+in single runs on a busy host, with their files in memory. Times are of the CPU, and include Python's call.
+
+| Format | Bytes a task | Writing a task | Reading one key's block |
+|---|---|---|---|
+| Parquet, groups of 256 rows | 81 | 3.6 µs | 130 µs |
+| Parquet, groups of 4,096 | 51 | 0.75 µs | 270 µs |
+| Parquet, one group | 32 | 0.28 µs | 14 ms |
+| RocksDB | 95 | 15 µs | 5 to 7 µs |
+| **Our own, blocks of 256** | 47 | not timed alone | not timed alone |
+
+Parquet's figures leave out filters. Ours are from a cluster with 8 million tasks of a twentieth of the fleet, and include filters and rows that had thawed, so the comparison is rough.
+Parquet is small only in groups too large to read for one key. RocksDB reads one key quickly but stores rows, and neither can run under the simulator's clock and disks without more work.
+Our blocks are searched without being unpacked. Readings are stored as their decimal digits when every one comes back bit for bit.
+
+The results are stored once for each key that is looked up. An index of positions would save about 12 bytes a task by estimate, but one machine's rows would then take a read each, and not one for each segment.
+
+There is no merging of segments. It would change the id of every row, and every reader would have to look at them all. A segment that is half dead, or very small, is thawed and frozen again instead.
+So a table has about one segment for each round, 70 to 90 at six times its memory, and a new key is tested against each. That is the largest cost in profiles: 27% of a worker's time at first.
+
+## What went wrong
+
+- **The planner moved frozen cells as if they were small.** It caps the price of relieving a hot key. A cell of 5 million tasks was rebuilt for a job that stayed hot for 6 s, and the move had not ended after a minute. Such a move now has its full price.
+- **A row whose weights cancel is not idle.** Rows that are in no result expire unread. But one with a deletion that expires before its record comes to life by itself. The model test found that.
+- **Removing rows in the middle of a version broke heavy keys.** The join takes a key with few rows for light. Every removal is now followed by the check that a seal made.
+- **Freezing raised the memory that it was judged by.** A result's row, its place in the index and its text stay until old versions go. Counting those began more rounds, which thawed small segments, which took more memory, and a table refused input for up to 15 s at a time.
+  They now count as spare, and a round may thaw only an eighth of its table.
+- **`memcmp` of two empty slices** was the suspect for 9% of a worker's time in that function, which left the profile once they were compared by a loop.

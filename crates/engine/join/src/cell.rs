@@ -417,7 +417,12 @@ impl Cell {
 
     /// The part of [`Self::state_bytes`] that grows with the recent versions that it keeps readable.
     pub fn undo_bytes(&self) -> usize {
-        self.factors.iter().map(Factor::undo_bytes).sum()
+        let frozen = self.cold.iter().map(|cold| cold.undo_bytes());
+        self.factors
+            .iter()
+            .map(Factor::undo_bytes)
+            .chain(frozen)
+            .sum()
     }
 
     /// The part of [`Self::state_bytes`] that letting go of a pinned version would free. A version may

@@ -28,6 +28,8 @@ pub(super) struct Round {
     tables: Vec<usize>,
     /// The most rows that each may freeze.
     most_rows: usize,
+    /// The most that each may melt first. Those take memory just when it is short.
+    melted_rows: usize,
     stage: Stage,
 }
 
@@ -86,17 +88,19 @@ impl Cell {
             Role::Root => (usize::MAX, 0),
         });
         tables.reverse();
-        let largest = tables.iter().map(|it| self.numbered(*it).used_rows()).max();
+        let largest = tables.iter().map(|it| self.numbered(*it).kept_rows()).max();
         // Rows of one age may be many, and a table may have more than its share of the oldest.
         let most_rows = (largest.unwrap_or(0) as f64 * share * 1.25).ceil() as usize;
         let most_rows = most_rows.min(MAX_SEGMENT_ROWS);
+        let melted_rows = (most_rows / 2).min(largest.unwrap_or(0).div_ceil(8));
         let quiet = Quiet::new(self, start, share);
         self.cold_mut().review_filters();
         self.cold_mut().round = Some(Round {
             quiet,
             tables,
             most_rows,
-            stage: Stage::Melt(most_rows / 2),
+            melted_rows,
+            stage: Stage::Melt(melted_rows),
         });
     }
 
@@ -122,7 +126,7 @@ impl Cell {
 
     /// Takes one step of about `most` rows, and returns its effort.
     fn advance(&mut self, round: &mut Round, table: usize, most: usize) -> usize {
-        let next_turn = Stage::Melt(round.most_rows / 2);
+        let next_turn = Stage::Melt(round.melted_rows);
         let glance = |next: u32, len: u32| next..len.min(next + (most * GLANCES_A_ROW) as u32);
         let mut done = most;
         let stage = match std::mem::replace(&mut round.stage, next_turn) {

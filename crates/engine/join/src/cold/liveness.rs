@@ -133,9 +133,14 @@ impl Liveness {
         self.live == 0 && self.left.is_empty()
     }
 
+    /// The part of [`Self::bytes`] that only old versions need.
+    pub(super) fn undo_bytes(&self) -> usize {
+        self.left.allocation_size() + self.left_in_order.capacity() * size_of::<(u64, u32)>()
+    }
+
     pub(super) fn bytes(&self) -> usize {
         self.pages.len() * self.pages.first().map_or(0, |it| size_of_val(&it.0[..]))
-            + self.left.allocation_size()
-            + (self.left_in_order.capacity() + self.entered.capacity()) * size_of::<(u64, u32)>()
+            + self.undo_bytes()
+            + self.entered.capacity() * size_of::<(u64, u32)>()
     }
 }

@@ -176,6 +176,10 @@ impl Cold {
         }
     }
 
+    pub fn undo_bytes(&self) -> usize {
+        self.segments().map(|it| it.liveness.undo_bytes()).sum()
+    }
+
     pub fn bytes(&self) -> usize {
         self.segments().map(Segment::memory_bytes).sum::<usize>()
             + self.blocks.bytes()

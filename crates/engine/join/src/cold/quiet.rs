@@ -41,7 +41,7 @@ impl Quiet {
         });
         let slots = |table: &usize| cell.numbered(*table).rows.len() as usize;
         let step = (tables.iter().map(slots).sum::<usize>() / SAMPLED_ROWS) | 1;
-        let used: usize = tables.iter().map(|it| cell.numbered(*it).used_rows()).sum();
+        let used: usize = tables.iter().map(|it| cell.numbered(*it).kept_rows()).sum();
         let mut ages = Vec::new();
         for table in &tables {
             let rows = (0..slots(table) as u32).step_by(step);

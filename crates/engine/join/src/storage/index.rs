@@ -291,6 +291,11 @@ impl Index {
         }
     }
 
+    /// Its memory beyond the most that an index which has grown to this many keys takes.
+    pub fn spare_bytes(&self, keys: usize) -> usize {
+        (self.bytes()).saturating_sub(2 * keys.div_ceil(KEYS_A_BUCKET) * size_of::<Bucket>())
+    }
+
     pub fn bytes(&self) -> usize {
         let shards = self.shards.iter();
         shards.map(|shard| size_of_val(&shard.buckets[..])).sum()

@@ -123,13 +123,15 @@ impl Table {
         self.spare.queued.contains(row)
     }
 
-    /// About the memory of the free and the queued rows, in the pages that have not been given back.
+    /// How many rows have a key, and are not in the queue.
+    pub fn kept_rows(&self) -> usize {
+        self.used_rows() - self.vacancies()
+    }
+
+    /// About the memory that the kept rows do not need.
     pub fn spare_bytes(&self) -> usize {
-        let kept = self.used_rows() - self.vacancies();
-        self.rows
-            .bytes()
-            .saturating_sub(kept * self.rows.row_bytes())
-            + self.spare.bytes()
+        let rows = (self.rows.bytes()).saturating_sub(self.kept_rows() * self.rows.row_bytes());
+        rows + self.index.spare_bytes(self.kept_rows()) + self.spare.bytes()
     }
 
     /// How many rows are in the queue.
