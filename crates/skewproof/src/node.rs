@@ -108,11 +108,11 @@ pub struct Args {
     /// For tests: freeze rows at this size, whatever the memory limit.
     #[arg(long, env = "SKEWPROOF_HOT_LIMIT_KIB", hide = true)]
     hot_limit_kib: Option<u32>,
-    /// How many workers a worker process runs, each on a thread and with the memory limit of its own.
+    /// How many workers a worker process runs. Each has these limits for itself.
     #[arg(long, env = "SKEWPROOF_WORKER_THREADS", default_value_t = 1, value_parser = worker_threads())]
     worker_threads: u16,
-    /// Threads for the log, or for each of a gateway's two pools [default: one a core, up to 4 for
-    /// the log and for HTTP, and 16 for the rest of a gateway].
+    /// Threads for the log, for a process's workers, or for each of a gateway's two pools [default: one a
+    /// core, up to one a worker, 4 for the log and for HTTP, and 16 for the rest of a gateway].
     #[arg(long, env = "SKEWPROOF_THREADS", value_parser = clap::value_parser!(u16).range(1..))]
     threads: Option<u16>,
     /// Where a gateway serves PostgreSQL's protocol.
@@ -353,10 +353,15 @@ async fn play(args: &Args) -> Result<()> {
     if matches!(args.role, Role::Router | Role::Gateway | Role::Log) {
         crate::allocator::keep_freed_memory();
     }
+    #[cfg(all(target_os = "linux", target_env = "gnu"))]
+    if matches!(args.role, Role::Worker | Role::Router) {
+        crate::allocator::huge_pages::collapse_as_memory_fills()?;
+    }
     match args.role {
         Role::Worker => {
             let store = args.checkpoints.open()?;
-            run_worker(args.config()?, store, args.worker_threads).await?
+            let threads = args.threads.map_or_else(process::cores, usize::from);
+            run_worker(args.config()?, store, args.worker_threads, threads).await?
         }
         Role::Router => {
             let store = args.checkpoints.open()?;

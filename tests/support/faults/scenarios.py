@@ -127,8 +127,8 @@ def secured(directory):
 
 
 def worker_threads(directory):
-    """Each worker process runs three workers, which fail together, while plans keep changing."""
-    os.environ["SKEWPROOF_WORKER_THREADS"] = "3"
+    """Each worker process runs three workers on two threads, and they fail together, while plans keep changing."""
+    os.environ.update(SKEWPROOF_WORKER_THREADS="3", SKEWPROOF_THREADS="2")
     trial = Trial(directory, kafka=False, tuning=SHUFFLE)
     trial.each_fault("worker", ["killed", "paused", "both ways"])
     host = trial.victim("worker")

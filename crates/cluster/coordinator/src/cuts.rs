@@ -41,11 +41,14 @@ const LISTED_DIVISOR: usize = 20;
 const MAX_UNLISTED_LAG: Version = 128;
 /// The default time between versions is this for each message that the routers send in one.
 const TIME_FOR_A_MESSAGE: Duration = Duration::from_micros(35);
+/// It is also at least this, multiplied by the square root of the number of workers. Each of them spends
+/// some time on every version, so the cost of versions and the wait for one then grow equally.
+const TIME_FOR_WORKERS: Duration = Duration::from_micros(3500);
 const MIN_INTERVAL: Duration = Duration::from_millis(20);
 /// Views that read others make that time at most this many times longer, since every view waits for it.
 const MAX_STRETCH: u32 = 3;
 
-/// The default time between versions. A version costs one frame from every router to every worker,
+/// The default time between versions. A version costs one frame from every router to every process,
 /// so large clusters cut less often. Only the first few routers are counted, because further ones
 /// bring their own cores.
 ///
@@ -66,8 +69,14 @@ pub fn default_interval(state: &ControlState) -> Duration {
             versions_behind = state.head().saturating_sub(through).max(versions_behind);
         }
     }
-    let frames = routers * layout.workers.len();
-    interval_for(frames, derived_messages, versions_behind)
+    let processes = layout.workers.values().filter(|it| it.node.thread() == 0);
+    let for_workers = TIME_FOR_WORKERS.mul_f64((layout.workers.len() as f64).sqrt());
+    interval_for(
+        for_workers,
+        routers * processes.count(),
+        derived_messages,
+        versions_behind,
+    )
 }
 
 /// The views that the newest version's frames are for.
@@ -81,12 +90,19 @@ fn framed(state: &ControlState) -> impl Iterator<Item = &Deployment> {
 
 /// The time between versions that each take this many frames of logged input and this many messages
 /// for derived streams, when the slowest dependent is known to be at most `versions_behind`.
-fn interval_for(frames: usize, derived_messages: usize, versions_behind: Version) -> Duration {
+fn interval_for(
+    least: Duration,
+    frames: usize,
+    derived_messages: usize,
+    versions_behind: Version,
+) -> Duration {
+    let usual = least.max(TIME_FOR_A_MESSAGE * frames as u32);
     let time = |messages: usize| {
-        (TIME_FOR_A_MESSAGE * messages as u32).clamp(MIN_INTERVAL, timing::IDLE_CUT_INTERVAL)
+        (usual + TIME_FOR_A_MESSAGE * messages as u32)
+            .clamp(MIN_INTERVAL, timing::IDLE_CUT_INTERVAL)
     };
-    let shortest = time(frames);
-    let longest = time(frames + derived_messages).min(MAX_STRETCH * shortest);
+    let shortest = time(0);
+    let longest = time(derived_messages).min(MAX_STRETCH * shortest);
     let usual = timing::USUAL_DEPENDENT_LAG.as_secs_f64();
     let excess = shortest.as_secs_f64() * versions_behind as f64 / usual - 1.0;
     shortest + (longest - shortest).mul_f64(excess.clamp(0.0, 1.0))
@@ -102,13 +118,9 @@ pub fn interval(
     let Some(last) = state.cuts.back() else {
         return Duration::ZERO;
     };
-    let has_input = reported
-        .iter()
-        .zip(&last.positions)
-        .any(|(new, old)| new.offset > old.offset);
     let mut grids = framed(state).filter_map(|view| view.serving());
     let awaited = !last.hold.stride.is_full() || grids.any(|grid| grid.from > last.version);
-    let would_help = would_return_credit(state, liveness, last) || would_end_drain(state, last);
+    let would_help = || would_return_credit(state, liveness, last) || would_end_drain(state, last);
     let layout = &state.layout;
     let is_building = || {
         let is_due = |it: &Deployment| it.serving().is_some_and(|grid| grid.from > last.version);
@@ -120,11 +132,17 @@ pub fn interval(
                 .take(NEWEST_VIEWS_AWAITED)
                 .any(is_due)
     };
-    if has_input || awaited || would_help || is_building() {
+    if has_input(state, reported) || awaited || would_help() || is_building() {
         busy
     } else {
         (busy.max(timing::IDLE_CUT_INTERVAL)).max(timing::pause_for_views(layout.views.len()))
     }
+}
+
+/// Whether routers have read input that no cut names yet.
+pub fn has_input(state: &ControlState, reported: &[Position]) -> bool {
+    let cut = state.cuts.back().into_iter().flat_map(|it| &it.positions);
+    (reported.iter().zip(cut)).any(|(new, old)| new.offset > old.offset)
 }
 
 /// Whether a draining worker keeps cells only for the last few versions, which further cuts release.
@@ -314,7 +332,9 @@ mod tests {
 
     #[test]
     fn versions_are_spaced_out_as_a_dependent_falls_behind_but_only_so_far() {
-        let millis = |frames, derived, behind| interval_for(frames, derived, behind).as_millis();
+        let millis = |frames, derived, behind| {
+            interval_for(Duration::ZERO, frames, derived, behind).as_millis()
+        };
         assert_eq!(millis(800, 1400, 7), 28);
         assert_eq!(millis(800, 1400, 10), 47);
         assert_eq!(millis(800, 1400, 1000), 77);

@@ -32,6 +32,8 @@ pub struct Decider {
     pub striding: Striding,
     lag: LagMonitor,
     activation: crate::activation::Activation,
+    /// When the next cut was due, at the last [`Self::time_limit`].
+    cut_due_at: Duration,
     last: LastEvents,
     /// The witnesses that it last said it was waiting for.
     awaited: Vec<Arc<str>>,
@@ -68,6 +70,7 @@ impl Decider {
             striding: Striding::default(),
             lag: LagMonitor::default(),
             activation: Default::default(),
+            cut_due_at: Duration::ZERO,
             last: LastEvents::default(),
             awaited: Vec::new(),
         }
@@ -123,6 +126,11 @@ impl Decider {
                 *known = *position;
             }
         }
+    }
+
+    /// Whether there is input for which no cut is due yet.
+    pub fn awaits_cut(&self) -> bool {
+        cuts::has_input(&self.state, &self.positions) && self.liveness.now < self.cut_due_at
     }
 
     /// This node's term, if it leads.
@@ -210,9 +218,10 @@ impl Decider {
     }
 
     /// How long [`Self::decide`] can wait if nothing else happens.
-    pub fn time_limit(&self) -> Duration {
+    pub fn time_limit(&mut self) -> Duration {
+        self.cut_due_at = self.next_cut_at();
         let until_cut = self
-            .next_cut_at()
+            .cut_due_at
             .checked_sub(self.liveness.now)
             .filter(|wait| !wait.is_zero());
         until_cut

@@ -37,6 +37,7 @@ mod links;
 mod liveness;
 mod marker;
 mod membership;
+mod node_map;
 mod old_versions;
 mod overflows;
 mod overview;
@@ -294,8 +295,10 @@ impl Coordinator {
                 for (view, traffic) in &views {
                     decider.views.observe(*view, decider.liveness.now, traffic);
                 }
+                // If input was waiting already, the timer has been set for its cut.
+                let was_waiting = decider.awaits_cut();
                 decider.note_positions(&positions);
-                return true;
+                return !was_waiting;
             }
             Incoming::Notice(_, Notice::Stored(view, cell, sample)) => {
                 (decider.views).observe_stored(view, decider.liveness.now, cell, sample);

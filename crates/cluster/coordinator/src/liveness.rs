@@ -24,7 +24,7 @@
 //! new ones if it has also been heard very recently. *In touch* serves a different purpose: a
 //! coordinator that is in touch with no router and no worker takes itself to be the one cut off.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skewproof_control::{ControlState, Member, Node, Role, Version, ViewId, WorkerId, timing};
@@ -32,6 +32,7 @@ use skewproof_net::{Heartbeat, NodeReport, Usage};
 
 use crate::gone::Roll;
 use crate::links::Links;
+use crate::node_map::NodeMap;
 use crate::starvation::Starvation;
 use crate::store_access::StoreAccess;
 
@@ -41,7 +42,7 @@ pub struct Liveness {
     pub now: Duration,
     pub links: Links,
     pub store_access: StoreAccess,
-    heard: BTreeMap<Node, Heard>,
+    heard: NodeMap<Heard>,
     most_are_silent: bool,
     /// A long silence from which a worker recently came back, plus a margin, and the time until
     /// which it raises the threshold for suspicion.
@@ -91,7 +92,7 @@ impl Liveness {
             (self.store_access).note_failure(&node, &report.read_error, now);
         }
         let is_router = node.role == Role::Router;
-        let heard = self.heard.entry(node).or_insert_with(|| Heard {
+        let heard = self.heard.get_or_insert_with(node, || Heard {
             kept_up_at: now,
             ..Heard::default()
         });
@@ -145,7 +146,7 @@ impl Liveness {
 
     /// Notes that the process at `address` has closed its connection. A living one soon opens another.
     pub fn note_hangup(&mut self, address: &str) {
-        for (node, heard) in &mut self.heard {
+        for (node, heard) in self.heard.iter_mut() {
             heard.hung_up |= node.process().0 == address;
         }
     }
@@ -162,7 +163,7 @@ impl Liveness {
     pub fn review(&mut self, state: &ControlState) {
         let now = self.now;
         self.heard
-            .retain(|_, heard| now < heard.at + timing::FORGOTTEN_AFTER);
+            .retain(|heard| now < heard.at + timing::FORGOTTEN_AFTER);
         (self.store_access).retain(|node| self.heard.contains_key(node));
         let members = &state.layout.workers;
         let silent = members
@@ -187,7 +188,7 @@ impl Liveness {
             .get(received.len() / 2)
             .copied()
             .unwrap_or_default();
-        let admitted: BTreeSet<_> = members.values().map(|member| &member.node).collect();
+        let admitted = BTreeSet::from_iter(members.values().map(|it| it.node.incarnation));
         let hears = |router| self.report(router).is_some_and(|report| !report.isolated);
         let some_router_hears = self.available(Role::Router).any(hears);
         let keeps_up = |(node, heard): (&Node, &Heard)| {
@@ -195,14 +196,14 @@ impl Liveness {
             node.role == Role::Router && is_recent
         };
         let some_router_keeps_up = self.heard.iter().any(keeps_up);
-        for (node, heard) in &mut self.heard {
+        for (node, heard) in self.heard.iter_mut() {
             // An isolated router may still be able to send frames, so it is quarantined only if a
             // better one exists.
             if heard.report.isolated && some_router_hears && now >= self.probes_excused_until {
                 heard.quarantined_until = heard.quarantined_until.max(now + timing::REPLACED_AFTER);
             }
             let expected = match node.role {
-                Role::Worker => admitted.contains(node).then_some(usual),
+                Role::Worker => admitted.contains(&node.incarnation).then_some(usual),
                 Role::Router => Some(state.head()),
                 Role::Coordinator | Role::Gateway => None,
             };

@@ -365,7 +365,7 @@ impl Endpoint {
                 None
             }
             Body::Notice(Notice::Frame(mut frame)) if !opened.part.is_empty() => {
-                (frame.worker, frame.partitions) = postcard::from_bytes(opened.part).ok()?;
+                (frame.worker, frame.partitions) = crate::frames::read_rows(opened.part)?;
                 Some(Incoming::Notice(from, Notice::Frame(frame)))
             }
             Body::Notice(notice) => Some(Incoming::Notice(from, notice)),

@@ -57,3 +57,27 @@ pub fn send_frames(
     }
     sent
 }
+
+/// Reads one worker's part. Its sections share one copy of that, so a cell that is behind keeps no other
+/// worker's rows.
+pub(crate) fn read_rows(part: &[u8]) -> Option<FrameRows> {
+    type Borrowed<'a> = (u32, Vec<Section<&'a [u8]>>);
+    let part = Bytes::copy_from_slice(part);
+    let (worker, partitions): (_, Vec<Borrowed>) = postcard::from_bytes(&part).ok()?;
+    let mut cells = partitions.iter().flat_map(|it| &it.1).map(|it| it.cell);
+    // Nor may it keep much of another cell's, which would not count as its backlog.
+    let is_for_one_cell = cells
+        .next()
+        .is_some_and(|first| cells.all(|it| it == first));
+    let own = |section: Section<&[u8]>| Section {
+        cell: section.cell,
+        repartition: section.repartition,
+        alias: section.alias,
+        rows: match is_for_one_cell {
+            true => part.slice_ref(section.rows),
+            false => Bytes::copy_from_slice(section.rows),
+        },
+    };
+    let own = |(at, sections): Borrowed| (at, sections.into_iter().map(own).collect());
+    Some((worker, partitions.into_iter().map(own).collect()))
+}

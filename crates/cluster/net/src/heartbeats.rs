@@ -18,7 +18,7 @@ pub async fn heartbeats(endpoints: Vec<Endpoint>, host: Arc<dyn Host>) {
         let wall_micros = host.wall_micros();
         let has_clock_jumped = jumps.has_jumped_lately(wall_micros, Instant::now());
         let reports = Vec::from_iter(endpoints.iter().map(|it| it.report().clone()));
-        // Each node is charged its own thread, and an equal share of all else, so that the sums are right.
+        // Each node is charged its own time, and an equal share of all else, so that the sums are right.
         let all = host.usage();
         let own_seconds: f64 = reports.iter().map(|it| it.thread_seconds).sum();
         common_seconds = f64::max(common_seconds, all.cpu_seconds - own_seconds);

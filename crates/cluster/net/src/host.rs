@@ -33,7 +33,7 @@ pub trait Host: Send + Sync + 'static {
     /// What this process has used.
     fn usage(&self) -> Usage;
 
-    /// The CPU time of the calling thread, or 0 if no other node shares this process.
+    /// The CPU time of the calling worker, or 0 if no other node shares this process.
     fn thread_seconds(&self) -> f64 {
         0.0
     }

@@ -20,6 +20,7 @@ mod joint;
 mod jumps;
 mod machine;
 mod message;
+mod metering;
 mod note;
 mod parcel;
 mod patch;
@@ -35,12 +36,13 @@ pub use frames::{FrameRows, SentFrames, send_frames};
 pub use heartbeats::heartbeats;
 pub use host::{Host, Usage, Work};
 pub use joint::JointCalls;
-pub use machine::{Machine, note_allocation};
+pub use machine::Machine;
 pub use message::{
     Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, LastRecords,
     LateRows, Load, NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt,
     SourceReport, ViewWork, WitnessReport, hangup,
 };
+pub use metering::{metered, note_allocation};
 pub use note::{Note, keep_notes, read_note};
 pub use parcel::{for_process, only_for};
 pub use patch::{Patch, Patched};

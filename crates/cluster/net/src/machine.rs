@@ -1,8 +1,8 @@
 //! The [`Host`] of a real process. It uses TCP and the system clock, and keeps the witnessed prefix
 //! of the control log in a file.
 
-use std::cell::Cell;
-use std::time::SystemTime;
+use std::sync::Mutex;
+use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use rustix::time::{ClockId, clock_gettime};
@@ -10,22 +10,12 @@ use skewproof_control::Address;
 use tokio::sync::{mpsc, watch};
 
 use crate::tcp::Urgency;
-use crate::{Host, Note, Outbound, Usage, for_process};
+use crate::{Host, Note, Outbound, Usage, for_process, lock, metering};
 
 /// A machine is short of memory when less than one part in this many is available.
 const MEMORY_RESERVE_DIVISOR: u64 = 10;
-
-thread_local! {
-    /// The bytes that this thread has allocated, less those that it has freed.
-    static ALLOCATED: Cell<i64> = const { Cell::new(0) };
-}
-
-/// The program's allocator calls this with each change, so that workers which share a process are not
-/// blamed for each other's memory.
-#[inline]
-pub fn note_allocation(bytes: i64) {
-    ALLOCATED.set(ALLOCATED.get().wrapping_add(bytes));
-}
+/// Reading the free memory is slow, so it is not read again until it could be gone at this many bytes.
+const FILLED_IN_A_MILLISECOND: u64 = 8 << 20;
 
 /// A real machine.
 pub struct Machine {
@@ -70,21 +60,33 @@ impl Host for Machine {
 
     fn thread_seconds(&self) -> f64 {
         match self.is_shared {
-            true => seconds(ClockId::ThreadCPUTime),
+            true => metering::own_seconds(seconds(ClockId::ThreadCPUTime)),
             false => 0.0,
         }
     }
 
     fn own_memory(&self) -> i64 {
         match self.is_shared {
-            true => ALLOCATED.get(),
+            true => metering::own_bytes(),
             false => private_memory().unwrap_or(0) as i64,
         }
     }
 
     fn is_short_of_memory(&self) -> bool {
-        let mut pools = [machine_memory(), container_memory()].into_iter().flatten();
-        pools.any(|(available, total)| available < total / MEMORY_RESERVE_DIVISOR)
+        static ROOMY_UNTIL: Mutex<Option<Instant>> = Mutex::new(None);
+        let now = Instant::now();
+        if lock(&ROOMY_UNTIL).is_some_and(|until| now < until) {
+            return false;
+        }
+        let pools = [machine_memory(), container_memory()].into_iter().flatten();
+        let spare =
+            |(available, total): (u64, u64)| available.checked_sub(total / MEMORY_RESERVE_DIVISOR);
+        let Some(spare) = pools.map(spare).min().unwrap_or(Some(u64::MAX)) else {
+            return true;
+        };
+        let lasts = Duration::from_millis((spare / FILLED_IN_A_MILLISECOND).min(1000));
+        *lock(&ROOMY_UNTIL) = Some(now + lasts);
+        false
     }
 
     fn witnessed(&self) -> Option<Note> {
@@ -114,10 +116,13 @@ fn field(text: &str, name: &str) -> Option<u64> {
     rest.split_whitespace().next()?.parse().ok()
 }
 
-/// The machine's available memory and its total.
+/// The machine's available memory and its total, in bytes.
 fn machine_memory() -> Option<(u64, u64)> {
     let info = std::fs::read_to_string("/proc/meminfo").ok()?;
-    field(&info, "MemAvailable:").zip(field(&info, "MemTotal:"))
+    Some((
+        field(&info, "MemAvailable:")? << 10,
+        field(&info, "MemTotal:")? << 10,
+    ))
 }
 
 /// The same for the process's control group, if that has a limit. Cached files count as available.

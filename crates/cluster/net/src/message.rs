@@ -340,7 +340,7 @@ pub struct ChangesCall {
 
 /// Encoded rows of one alias for one cell.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Section {
+pub struct Section<Rows = Bytes> {
     /// The cell that gets the rows.
     pub cell: CellId,
     /// Set if the cell will gain these rows only when this plan takes over. The worker sets them
@@ -349,7 +349,7 @@ pub struct Section {
     /// The index of the view's alias that the rows belong to.
     pub alias: usize,
     /// The encoded rows.
-    pub rows: Bytes,
+    pub rows: Rows,
 }
 
 /// One numbered message of a cell's history. A source sends a cell the next load only after the cell
@@ -416,7 +416,7 @@ pub struct NodeReport {
     /// Rises while a worker's thread comes round to its messages. Heartbeats have a thread of their
     /// own, so they do not show that.
     pub ticks: u64,
-    /// The CPU time of a worker's thread, if its process has other workers too.
+    /// A worker's own CPU time, if its process has other workers too.
     pub thread_seconds: f64,
     /// Whether no worker has answered a router's probes for a while.
     pub isolated: bool,

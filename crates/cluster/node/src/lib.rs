@@ -61,8 +61,13 @@ pub struct NodeConfig {
     pub tls: Option<NodeTls>,
 }
 
-/// Runs a worker on each of `threads` threads, until one of them fails.
-pub async fn run_worker(config: NodeConfig, store: Store, threads: u16) -> anyhow::Result<()> {
+/// Runs `count` workers on at most so many `threads`, until one of them fails.
+pub async fn run_worker(
+    config: NodeConfig,
+    store: Store,
+    count: u16,
+    threads: usize,
+) -> anyhow::Result<()> {
     let store = store.with_disk_in(&config.dir);
     let limit = worker::Limits {
         memory: config.memory_limit,
@@ -70,9 +75,9 @@ pub async fn run_worker(config: NodeConfig, store: Store, threads: u16) -> anyho
         frozen: config.frozen_limit,
     };
     let run = move |endpoint, inbox| worker::run(endpoint, inbox, store, limit);
-    match threads {
+    match count {
         1 => on_own_thread(config, Role::Worker, run).await,
-        _ => workers::on_threads(config, threads, run).await,
+        _ => workers::on_threads(config, count, threads, run).await,
     }
 }
 

@@ -146,16 +146,21 @@ impl RoutedRows<'_> {
         pieces
     }
 
-    /// [`Self::encode`] for each of `cells`, faster than one by one.
+    /// [`Self::encode`] for each of `cells`, faster than one by one. The results share their memory.
     pub fn encode_each(
         &self,
         cells: impl Iterator<Item = CellIndex>,
     ) -> impl Iterator<Item = Option<Bytes>> {
         let rows = |cell| self.rows.get(cell).map_or(&[][..], Vec::as_slice);
-        let mut encoded = Vec::from_iter(cells.map(|cell: CellIndex| (rows(cell), Vec::new())));
-        let given = encoded.iter_mut().filter(|(rows, _)| !rows.is_empty());
-        (self.inputs).encode_each(&mut Vec::from_iter(given.map(|(rows, out)| (*rows, out))));
-        (encoded.into_iter()).map(|(_, bytes)| (!bytes.is_empty()).then(|| bytes.into()))
+        let all = Vec::from_iter(cells.map(rows));
+        let given = Vec::from_iter(all.iter().copied().filter(|rows| !rows.is_empty()));
+        let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(given.len()));
+        (self.inputs).encode_each(&given, &mut bytes, |end| ends.push(end));
+        let (bytes, mut ends, mut start) = (Bytes::from(bytes), ends.into_iter(), 0);
+        all.into_iter().map(move |rows| {
+            let end = rows.first().and_then(|_| ends.next())?;
+            Some(bytes.slice(std::mem::replace(&mut start, end)..end))
+        })
     }
 }
 

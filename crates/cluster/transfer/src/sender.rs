@@ -165,7 +165,8 @@ impl StateSender {
         for ((cell, copies), rows) in outboxes.zip(encoded) {
             let pieces = match rows {
                 Some(rows) if rows.len() > MAX_PIECE_BYTES => split.encode_in_pieces(cell),
-                rows => Vec::from_iter(rows),
+                // A piece may wait for long, and must not keep all the others in memory.
+                rows => Vec::from_iter(rows.map(|rows| Bytes::copy_from_slice(&rows))),
             };
             for outbox in copies {
                 for rows in &pieces {

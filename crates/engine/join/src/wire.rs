@@ -12,8 +12,6 @@
 //! The view and the alias say which columns there are. In a signed alias's rows the extremes come
 //! before the counts, which are weights. Each word of those is written in zigzag.
 
-use std::borrow::Cow;
-
 use serde::Serialize;
 use skewproof_query::Type;
 
@@ -27,56 +25,59 @@ pub(crate) const VALUES: u8 = 9;
 impl Inputs {
     /// Appends the rows with these numbers to `out`, for [`crate::Program::decode`].
     pub fn encode(&self, rows: &[u32], out: &mut Vec<u8>) {
-        self.encode_each(&mut [(rows, out)]);
+        self.encode_each(&[rows], out, drop);
     }
 
-    /// The same for several choices of rows. That is faster, since each column is fetched only
-    /// once.
-    pub fn encode_each(&self, choices: &mut [(&[u32], impl AsMut<Vec<u8>>)]) {
+    /// The same for several choices of rows, one after another. `note_end` is given the length of `out`
+    /// after each. That is faster, since each column is fetched only once.
+    pub fn encode_each(
+        &self,
+        choices: &[&[u32]],
+        out: &mut Vec<u8>,
+        mut note_end: impl FnMut(usize),
+    ) {
         let Columns { words, sums } = &self.columns;
-        let mut parts = Vec::with_capacity(choices.len());
-        for (rows, out) in choices {
-            let (mut stored, out) = (Cow::Borrowed(*rows), out.as_mut());
+        let mut stored = choices.concat();
+        if !self.failed.is_empty() {
+            stored.retain(|&row| !self.is_failure(row as usize));
+        }
+        let mut chosen = Vec::with_capacity(stored.len() * words.len());
+        for column in words.iter().map(Vec::as_slice) {
+            chosen.extend(stored.iter().map(|&row| column[row as usize]));
+        }
+        out.reserve(size_of_val(&chosen[..]) + choices.len() * (words.len() + 8));
+        let (types, mut start) = (Vec::from_iter(column_types(&self.relation)), 0);
+        for rows in choices {
             let mut failed = Vec::new();
             if !self.failed.is_empty() {
                 let position = |row: &u32| (*row as usize).checked_sub(self.columns.len());
                 failed.extend(rows.iter().filter_map(position).map(|at| &self.failed[at]));
-                (stored.to_mut()).retain(|&row| !self.is_failure(row as usize));
             }
-            out.reserve(stored.len() * words.len() * size_of::<Word>() + 32);
-            put(out, &(stored.len() as u32));
-            put(out, &failed);
-            if !stored.is_empty() {
-                parts.push((stored, out));
-            }
-        }
-        let mut chosen = Vec::new();
-        for (column, ty) in words
-            .iter()
-            .map(Vec::as_slice)
-            .zip(column_types(&self.relation))
-        {
-            for (rows, out) in &mut parts {
-                chosen.clear();
-                chosen.extend(rows.iter().map(|&row| column[row as usize]));
-                match ty {
-                    None if self.relation.layout.is_signed => {
-                        put_column(out, &chosen, |weight| zigzag(weight ^ SIGN))
-                    }
-                    None => put_column(out, &chosen, |count| count),
-                    Some(_) if are_plain(chosen.iter().copied()) => {
-                        put_column(out, &chosen, zigzag)
-                    }
-                    Some(ty) => {
-                        out.push(VALUES);
-                        (chosen.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
-                    }
+            let end = start + rows.len() - failed.len();
+            put(out, &((end - start) as u32, &failed));
+            if end > start {
+                for (column, ty) in chosen.chunks_exact(stored.len()).zip(&types) {
+                    self.put_words(out, &column[start..end], *ty);
                 }
             }
-        }
-        for (rows, out) in parts.into_iter().filter(|_| !sums.is_empty()) {
-            for &row in rows.iter() {
+            for &row in stored[start..end].iter().take_while(|_| !sums.is_empty()) {
                 sums.iter().for_each(|sums| put(out, &sums[row as usize]));
+            }
+            start = end;
+            note_end(out.len());
+        }
+    }
+
+    fn put_words(&self, out: &mut Vec<u8>, words: &[Word], ty: Option<Type>) {
+        match ty {
+            None if self.relation.layout.is_signed => {
+                put_column(out, words, |weight| zigzag(weight ^ SIGN))
+            }
+            None => put_column(out, words, |count| count),
+            Some(_) if are_plain(words.iter().copied()) => put_column(out, words, zigzag),
+            Some(ty) => {
+                out.push(VALUES);
+                (words.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));
             }
         }
     }

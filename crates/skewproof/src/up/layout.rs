@@ -62,6 +62,17 @@ fn default_input_partitions(args: &Args) -> u32 {
     least.next_multiple_of(routers(args))
 }
 
+/// The flags of a process with several workers. The processes divide the host's cores among them.
+fn worker_threads(args: &Args) -> Option<[(&'static str, String); 2]> {
+    let threads = crate::process::cores().div_ceil(args.workers as usize);
+    (args.worker_threads > 1).then(|| {
+        [
+            ("--worker-threads", args.worker_threads.to_string()),
+            ("--threads", threads.to_string()),
+        ]
+    })
+}
+
 impl LocalCluster {
     pub fn new(
         args: &Args,
@@ -208,7 +219,7 @@ impl LocalCluster {
                     ]
                     .into_iter()
                     .filter_map(|(flag, mib)| Some((flag, mib?.to_string())))
-                    .chain([("--worker-threads", args.worker_threads.to_string())]),
+                    .chain(worker_threads(args).into_iter().flatten()),
                 ),
             }
             node.command.extend(

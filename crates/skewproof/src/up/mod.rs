@@ -41,7 +41,7 @@ pub struct Args {
     /// Worker processes.
     #[arg(long, default_value_t = 4, value_parser = value_parser!(u32).range(1..=10_000))]
     workers: u32,
-    /// How many workers each of those runs, on a thread each.
+    /// How many workers each of those runs. They share threads if there are more workers than cores.
     #[arg(long, default_value_t = 1, value_parser = crate::node::worker_threads())]
     worker_threads: u16,
     /// Router processes [default: 1, 2 from 8 workers, 4 from 64].

@@ -1,5 +1,8 @@
 //! The process's allocator, and how soon it gives memory back.
 
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod huge_pages;
+
 use std::alloc::{GlobalAlloc, Layout};
 use std::convert::Infallible;
 use std::ffi::{c_int, c_long};
