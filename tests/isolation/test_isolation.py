@@ -259,7 +259,8 @@ def test_views_that_keep_being_created_do_not_hold_back_trimming(tmp_path):
             cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW new AS SELECT count(*) FROM for_ever")
             assert cluster.sql("SELECT * FROM new") == cluster.sql("SELECT * FROM old") == [(sent,)]
             try:
-                cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW probe AS SELECT count(*) FROM s")
+                # Each probe differs from the last, or it would inherit that one's state and need no input.
+                cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW probe AS SELECT sum(n + {sent}) FROM s")
             except Unavailable as error:
                 return "trimmed" in str(error)
             return False
