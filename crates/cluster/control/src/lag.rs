@@ -185,12 +185,25 @@ impl ControlState {
         Some(&late.view.name)
     }
 
+    /// Whether some view keeps up with `stream`, and every view that lags may be left behind. Each
+    /// request asks for a refusal, and this settles most without a walk over all views.
+    fn is_well_read(&self, stream: u64) -> bool {
+        let keeps_up = |it: &Deployment| {
+            it.lifecycle.is_active()
+                && !it.is_stopped()
+                && !self.lagging.contains_key(&it.view.id)
+                && it.view.streams().any(|read| read.id == stream)
+        };
+        let mut lagging = (self.lagging.keys()).filter_map(|id| self.layout.views.get(id));
+        !lagging.any(Deployment::is_never_suspended) && self.layout.named().any(keeps_up)
+    }
+
     /// Why the input of `stream` must be refused for the sake of its views, if it must.
     pub fn refusal(&self, stream: u64) -> Option<String> {
         if let Some(why) = self.refusal_for_holding(stream) {
             return Some(why.clone());
         }
-        if self.lagging.is_empty() && self.backpressure.is_empty() {
+        if self.backpressure.is_empty() && (self.lagging.is_empty() || self.is_well_read(stream)) {
             return None;
         }
         let mut views = self.layout.views_of(stream);
