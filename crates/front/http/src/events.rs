@@ -126,7 +126,7 @@ impl Events {
 }
 
 /// The form in which NDJSON ingest would accept the value. Numbers keep all their digits.
-fn to_json(value: &Value, ty: Type) -> String {
+pub fn to_json(value: &Value, ty: Type) -> String {
     match value {
         Value::Null => "null".into(),
         Value::Boolean(value) => value.to_string(),

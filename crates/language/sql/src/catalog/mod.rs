@@ -10,6 +10,7 @@ mod readers;
 mod rename;
 mod replace;
 mod retention;
+mod sinks;
 mod stream_text;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,7 @@ pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
 use self::replace::Replace;
+pub(crate) use self::sinks::SinkStatement;
 use crate::compile::{Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
 use crate::lower::lower;
@@ -201,8 +203,9 @@ impl Steps for Catalog {
         let other = || SqlError::syntax("expected CREATE or DROP of a stream, a table or a view");
         let definition =
             source.parse(|parser| Definition::parse(parser)?.ok_or_else(|| other().into()))?;
-        let mut defined = Defined::default();
+        let (mut defined, before) = (Defined::default(), self.clone());
         match definition {
+            Definition::Sink(statement) => defined = statement.apply(self)?,
             Definition::Stream {
                 name,
                 if_not_exists,
@@ -254,6 +257,7 @@ impl Steps for Catalog {
             }
             alteration => defined = self.alter(alteration)?,
         }
+        sinks::check_outbox(&before, self).inspect_err(|_| *self = before.clone())?;
         if !defined.dropped.is_empty() || !self.replacements.is_empty() {
             self.tidy_replacements();
         }
@@ -424,6 +428,7 @@ impl Steps for Catalog {
             doomed.extend(inner.iter().map(|view| view.id));
             self.add_dependents(&mut doomed, cascade)?;
         }
+        sinks::add_doomed(self, &mut doomed, cascade)?;
         Ok(doomed)
     }
 

@@ -1,0 +1,217 @@
+"""Sinks deliver every change of a view to a web server or to Kafka, whatever fails meanwhile."""
+
+import json
+import signal
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+from confluent_kafka import Consumer, TopicPartition
+from psycopg import errors
+
+from support.harness import Cluster, Kafka, eventually, ndjson, patiently
+from support.secured import Credentials, SecuredCluster
+from support.topics import Topic
+
+ALERTS = """CREATE STREAM s (k INT, level INT);
+    CREATE MATERIALIZED VIEW alerts AS SELECT k FROM s GROUP BY k HAVING sum(level) > 0"""
+STATE = "SELECT state, backlog FROM skewproof.sinks"
+
+
+class Received:
+    """Changes in the order of their arrival, with repeats."""
+
+    def __init__(self) -> None:
+        self.arrivals: list[dict] = []
+
+    def changes(self) -> list[dict]:
+        """Checks that each first came in its turn, and that every repeat was the same."""
+        firsts: list[dict] = []
+        for change in list(self.arrivals):
+            if change["sequence"] == len(firsts):
+                firsts.append(change)
+            assert firsts[change["sequence"]] == change
+        versions = [it["version"] for it in firsts]
+        assert versions == sorted(versions)
+        return firsts
+
+    def story(self) -> list[tuple]:
+        return [(it["row"]["k"], it["diff"]) for it in self.changes() if "row" in it]
+
+    def rows(self) -> list[tuple]:
+        copies: Counter[tuple] = Counter()
+        for change in self.changes():
+            copies[tuple(change.get("row", {}).values())] += change["diff"]
+        assert min(copies.values(), default=0) >= 0
+        return sorted(copies.elements())
+
+
+class Webhook(Received):
+    """While its status is not 200, it keeps nothing."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        webhook, self.status, self.paths = self, 200, set()
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), webhook.status
+                webhook.paths.add(self.path)
+                if status == 200:
+                    webhook.arrivals.extend(body["changes"])
+                self.send_response(status)
+                self.send_header("Location", "/elsewhere")
+                self.end_headers()
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.base = f"http://127.0.0.1:{self.server.server_port}"
+        self.options = f"WITH (webhook = '{self.base}/hooks/secret')"
+
+
+@pytest.fixture
+def webhook() -> Iterator[Webhook]:
+    running = Webhook()
+    threading.Thread(target=running.server.serve_forever, daemon=True).start()
+    with running.server:
+        yield running
+        running.server.shutdown()
+
+
+def flash(cluster: Cluster, key: int, gateway: int = 0) -> list[tuple]:
+    """Has an alert come and go."""
+    for number, (level, rows) in enumerate([(1, [(key,)]), (-1, [])]):
+        cluster.produce("s", f"p{key}", number, ndjson([{"k": key, "level": level}]), gateway=gateway)
+        cluster.await_rows(f"SELECT k FROM alerts WHERE k = {key}", rows, gateway=gateway)
+    return [(key, 1), (key, -1)]
+
+
+def test_no_short_alert_is_missed_while_the_receiver_is_down_and_nodes_are_lost(tmp_path: Path, webhook: Webhook) -> None:
+    def sender() -> int:
+        return int(eventually(lambda: cluster.sql("SELECT gateway FROM skewproof.sinks")[0][0])[-1])
+
+    with Cluster(tmp_path, "--gateways", 2, "--checkpoint-interval-ms", 500, workers=3) as cluster:
+        cluster.sql(f"{ALERTS}; INSERT INTO s VALUES (0, 1)")
+        cluster.sql(f"CREATE SINK pager FROM alerts {webhook.options}")
+        story = [(0, 1), *flash(cluster, 1)]
+        eventually(lambda: webhook.story() == story)
+        webhook.status = 307
+        story += flash(cluster, 2)
+        cluster.await_rows(STATE, [("failing", 2)])
+        assert b'skewproof_sink_up{sink="pager"} 0' in cluster.request("GET", "/metrics")[1]
+        assert "secret" not in repr(cluster.sql("SELECT * FROM skewproof.sinks"))
+
+        for key, number in (3, signal.SIGKILL), (4, signal.SIGSTOP):
+            victim = sender()
+            cluster.kill(f"gateway-{victim}", number)
+            story += flash(cluster, key, gateway=1 - victim)
+            cluster.await_rows(STATE, [("failing", len(story) - 3)], gateway=1 - victim)
+            if number == signal.SIGSTOP:
+                cluster.kill(f"gateway-{victim}", signal.SIGCONT)
+            cluster.await_rows(
+                "SELECT count(*) FROM skewproof.nodes WHERE role = 'gateway' AND state = 'up'", [(2,)], gateway=victim
+            )
+            cluster.await_rows("SELECT gateway FROM skewproof.sinks", [(f"gateway-{victim}",)])
+        for key, name in enumerate(["worker-0", "router-0", "coordinator-0"], 5):
+            cluster.kill(name)
+            story += flash(cluster, key)
+        cluster.await_rows(STATE, [("failing", len(story) - 3)])
+        cluster.crash()
+        cluster.start()
+        webhook.status = 200
+        cluster.await_rows(STATE, [("live", 0)])
+        assert webhook.story() == story and webhook.paths == {"/hooks/secret"}
+
+
+def test_past_the_backlog_the_receiver_is_told_and_gets_the_net_change(tmp_path: Path, webhook: Webhook) -> None:
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, n INT, pad TEXT)")
+        cluster.sql("INSERT INTO t SELECT k, 0, repeat('x', 100000) FROM generate_series(1, 5) AS keys (k)")
+        webhook.status = 500
+        cluster.sql(f"CREATE SINK copy FROM t {webhook.options}")
+        for _ in range(45):
+            patiently(lambda: cluster.sql("UPDATE t SET n = n + 1"))
+        webhook.status = 200
+        eventually(lambda: webhook.rows() == cluster.sql("SELECT * FROM t ORDER BY k"))
+        changes = webhook.changes()
+        gap = next(at for at, change in enumerate(changes) if change.get("gap"))
+        assert {it["row"]["n"] for it in changes[:gap]} >= set(range(15))
+        cluster.await_rows('SELECT count(*) < 20 FROM "sinks#outbox"', [(True,)])
+        cluster.crash()
+        cluster.start()
+        patiently(lambda: cluster.sql("DELETE FROM t WHERE k > 1"))
+        eventually(lambda: webhook.rows() == cluster.sql("SELECT * FROM t"))
+
+
+def test_a_sink_follows_its_view_until_one_of_them_is_dropped(tmp_path: Path, webhook: Webhook) -> None:
+    text = 'a "quote", a \\ and },{'
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql(f"{ALERTS}; INSERT INTO s VALUES (1, 1); CREATE SINK pager FROM alerts {webhook.options}")
+        cluster.sql("ALTER MATERIALIZED VIEW alerts RENAME TO pages")
+        cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW pages AS SELECT k, '{text}' AS why FROM s")
+        eventually(lambda: webhook.rows() == [(1, text)])
+        for statement, why in {
+            "DROP MATERIALIZED VIEW pages": "sink pager depends",
+            f"CREATE SINK pager FROM pages {webhook.options}": "already exists",
+            f"CREATE SINK other FROM s {webhook.options}": "not a materialized view",
+            "CREATE SINK other FROM pages WITH (webhook = 'nowhere')": "must be a URL",
+            "CREATE SINK other FROM pages": "either webhook",
+            'DROP TABLE "sinks#outbox"': "belongs to the sinks",
+            'ALTER TABLE "sinks#outbox" DROP body': "belongs to the sinks",
+            'DELETE FROM "sinks#outbox"': "only sinks",
+            "DROP SINK other": "does not exist",
+        }.items():
+            with pytest.raises(errors.DatabaseError, match=why):
+                cluster.sql(statement)
+        cluster.sql("DROP STREAM s CASCADE")
+        assert cluster.sql("SELECT sink FROM skewproof.sinks UNION ALL SELECT view FROM skewproof.views") == []
+
+
+def test_a_topic_gets_every_change_although_its_brokers_were_down(tmp_path: Path) -> None:
+    with Kafka(tmp_path / "kafka") as kafka, Cluster(tmp_path / "cluster", workers=1) as cluster:
+        topic, received = Topic(kafka, 1), Received()
+        create = f"CREATE SINK out FROM alerts WITH (kafka_brokers = '{kafka.bootstrap}', kafka_topic = '%s')"
+        cluster.sql(ALERTS)
+        with pytest.raises(errors.DatabaseError, match="does not exist"):
+            cluster.sql(create % "missing")
+        cluster.sql(create % topic.name)
+        story = flash(cluster, 1)
+        cluster.await_rows("SELECT delivered FROM skewproof.sinks", [(2,)])
+        kafka.script("kill")
+        story += flash(cluster, 2)
+        cluster.await_rows(STATE, [("failing", 2)])
+        cluster.kill("gateway-0")
+        kafka.script("start")
+        consumer = Consumer({"bootstrap.servers": kafka.bootstrap, "group.id": "test", "enable.auto.commit": False})
+        consumer.assign([TopicPartition(topic.name, 0, 0)])
+
+        def has_all() -> bool:
+            received.arrivals += [json.loads(it.value()) for it in consumer.consume(100, 0.2) if not it.error()]
+            return received.story() == story
+
+        eventually(has_all)
+        consumer.close()
+
+
+def test_a_user_may_name_only_the_addresses_that_an_administrator_allows(tmp_path: Path, webhook: Webhook) -> None:
+    credentials = Credentials(tmp_path / "credentials")
+    credentials.add_user("ann", "--create-views", "--sink-to", f"{webhook.base}/hooks/*")
+    credentials.add_user("bob", "--create-views")
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=1) as cluster:
+        cluster.sql(f"{ALERTS}; INSERT INTO s VALUES (1, 1)")
+        with cluster.connect(user="ann") as ann, cluster.connect(user="bob") as bob:
+            ann.execute(f"CREATE SINK pager FROM alerts {webhook.options}")
+            for user, statement in [
+                (ann, f"CREATE SINK other FROM alerts WITH (webhook = '{webhook.base}/hooks/../admin')"),
+                (bob, f"CREATE SINK other FROM alerts {webhook.options}"),
+                (bob, "DROP SINK pager"),
+            ]:
+                with pytest.raises(errors.InsufficientPrivilege):
+                    user.execute(statement)
+            eventually(lambda: webhook.rows() == [(1,)])
+            ann.execute("DROP SINK pager")
