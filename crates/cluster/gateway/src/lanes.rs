@@ -4,14 +4,15 @@
 //! passes it on if its selection has moved. Lanes apart run on threads of their own, so their work on
 //! the gateway delays nothing else there.
 //!
-//! The reads that are kept for polls have a second set of lanes and tasks, just like the first. There
-//! may be thousands of them, each cheap by itself, and no client's subscription should wait for them.
+//! Each [`Class`] of subscriber has such a set of lanes and tasks. There may be a hundred thousand kept
+//! reads or paced subscriptions, each cheap by itself, and no prompt one should wait for them.
 
 use std::collections::HashMap;
+use std::time::Duration;
 
 use skewproof_control::ViewId;
 use skewproof_query::Selection;
-use skewproof_serve::{Lane, Leaver, Presence};
+use skewproof_serve::{Class, Lane, Leaver, Pace, Presence};
 
 use crate::Thread;
 
@@ -19,39 +20,46 @@ use crate::Thread;
 pub const SHARED: usize = 0;
 /// Each lane costs a call to every worker at each version, so further costly selections share these.
 const MAX_LANES_APART: usize = 8;
-/// The number of the shared lane for polls, which its own lanes apart follow.
-const SHARED_FOR_POLLS: usize = MAX_LANES_APART + 1;
+const LANES_IN_A_SET: usize = 1 + MAX_LANES_APART;
+/// In the order of their sets.
+const CLASSES: [Class; 3] = [Class::Prompt, Class::Polled, Class::Paced];
+/// The least time from one round of a paced lane to the next.
+pub const PACED_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Shared lanes are divided among this many tasks, so that a heavy view seldom delays another.
 const SHARED_TASKS: usize = 4;
 const APART_TASKS: usize = 4;
 const TASKS_IN_A_SET: usize = SHARED_TASKS + APART_TASKS;
 /// The task for subscriptions to `skewproof.producers`, which is the last.
-pub const PRODUCERS_TASK: usize = 2 * TASKS_IN_A_SET;
+pub const PRODUCERS_TASK: usize = CLASSES.len() * TASKS_IN_A_SET;
 
-/// The lane in which a new subscriber starts.
-pub fn shared(is_for_polls: bool) -> usize {
-    if is_for_polls {
-        SHARED_FOR_POLLS
-    } else {
-        SHARED
+/// The class of a client's subscription.
+pub fn class_at(pace: &Pace) -> Class {
+    match pace.every() >= 2 * PACED_ROUND_INTERVAL {
+        true => Class::Paced,
+        false => Class::Prompt,
     }
 }
 
-pub fn is_for_polls(lane: usize) -> bool {
-    lane >= SHARED_FOR_POLLS
+/// The lane in which a new subscriber starts.
+pub fn shared(class: Class) -> usize {
+    class as usize * LANES_IN_A_SET
+}
+
+pub fn class(lane: usize) -> Class {
+    CLASSES[lane / LANES_IN_A_SET]
 }
 
 pub fn kind(lane: usize) -> Lane {
-    match lane {
-        SHARED | SHARED_FOR_POLLS => Lane::Shared,
+    match lane % LANES_IN_A_SET {
+        SHARED => Lane::Shared,
         _ => Lane::Apart,
     }
 }
 
 /// The task that runs one lane of a view.
 pub fn task(view: ViewId, lane: usize) -> usize {
-    let first = usize::from(is_for_polls(lane)) * TASKS_IN_A_SET;
+    let first = class(lane) as usize * TASKS_IN_A_SET;
     first
         + match kind(lane) {
             Lane::Shared => view as usize % SHARED_TASKS,
@@ -59,10 +67,10 @@ pub fn task(view: ViewId, lane: usize) -> usize {
         }
 }
 
-/// Where a task runs. A round of a lane apart may merge millions of rows without a pause.
+/// Where a task runs. A round of any lane but a prompt, shared one may go on for long without a pause.
 pub fn thread(task: usize) -> Thread {
-    match task % TASKS_IN_A_SET {
-        ..SHARED_TASKS => Thread::Shared,
+    match task {
+        ..SHARED_TASKS | PRODUCERS_TASK => Thread::Shared,
         _ => Thread::Own,
     }
 }

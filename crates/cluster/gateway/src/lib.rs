@@ -59,7 +59,7 @@ use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, PlainView, Row, Selection, SqlError, View};
-use skewproof_serve::{Backlogs, ReadError, Subscriber, Subscription, Unavailable};
+use skewproof_serve::{Backlogs, Pace, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -425,7 +425,7 @@ impl Client {
         selection: Selection,
         user: &str,
     ) -> Result<Subscription, SqlError> {
-        self.subscribe_to(Some((selection, user))).await
+        Ok(self.marker().await?.subscribe(selection, user, &Pace::default()))
     }
 
     /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
@@ -448,25 +448,15 @@ impl Client {
 
     /// The rows of `skewproof.producers` now, and then their changes.
     pub async fn subscribe_producers(&self) -> Result<Subscription, SqlError> {
-        self.subscribe_to(None).await
+        let not_before = self.fresh_state().await?.head();
+        let (subscriber, subscription) = Subscriber::counted(None, not_before, &self.0.slow_readers);
+        self.place(subscriber);
+        Ok(subscription)
     }
 
     /// About the memory of its subscribers' backlogs, and of their largest update since the last call.
     pub fn take_subscribers_load(&self) -> usize {
         self.0.slow_readers.take_load()
-    }
-
-    async fn subscribe_to(
-        &self,
-        asked: Option<(Selection, &str)>,
-    ) -> Result<Subscription, SqlError> {
-        let (selection, user) = asked.unzip();
-        let not_before = self.fresh_state().await?.head();
-        let (mut subscriber, subscription) =
-            Subscriber::counted(selection, not_before, &self.0.slow_readers);
-        subscriber.account = user.map(|user| self.0.pools.subscriptions.account(user));
-        self.place(subscriber);
-        Ok(subscription)
     }
 
     /// The nodes, their loads and the plans, from the leading coordinator.

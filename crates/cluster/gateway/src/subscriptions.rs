@@ -21,9 +21,9 @@ use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{ControlState, timing};
 use skewproof_query::{Selection, View};
-use skewproof_serve::{Lane, Leaver, Standing, Subscriber, Unavailable};
+use skewproof_serve::{Class, Lane, Leaver, Pace, Standing, Subscriber, Subscription, Unavailable};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::backoff::Backoff;
 use crate::copies::Choices;
@@ -31,10 +31,10 @@ use crate::lanes::{self, Moved};
 use crate::pins::{Pin, Pinned};
 use crate::producers::Producers;
 use crate::remote::{Provider, Reader};
-use crate::{Client, halted, readable};
+use crate::{Client, Marker, halted, readable};
 
-/// Subscribers on their way to a series of rounds. Each stands for a client's connection, so the limit
-/// on those bounds the queues of these.
+/// Subscribers on their way to a series of rounds. Each belongs to a client's connection or a kept read, so the limits
+/// on those bound the queues of these.
 pub enum Subscribe {
     ToProducers(Subscriber),
     /// One subscriber, for a selection from a provider, in the lane with this number.
@@ -70,6 +70,19 @@ enum Target {
     Producers(Producers),
 }
 
+impl Marker {
+    /// Like [`Client::subscribe`], but at any pace.
+    pub fn subscribe(&self, selection: Selection, user: &str, pace: &Pace) -> Subscription {
+        let shared = &self.client.0;
+        let (mut subscriber, subscription) =
+            Subscriber::counted(Some(selection), self.state.head(), &shared.slow_readers);
+        subscriber.account = Some(shared.pools.subscriptions.account(user));
+        subscriber.class = lanes::class_at(pace);
+        self.client.place(subscriber);
+        subscription.at_pace(pace)
+    }
+}
+
 impl Client {
     /// Passes a subscriber to the rounds that now serve what it asked for, or tells it why none will.
     pub(super) fn place(&self, mut subscriber: Subscriber) {
@@ -91,7 +104,7 @@ impl Client {
                 let selection = Box::new(state.provided(asked));
                 self.send(Subscribe::ToView(
                     provider,
-                    lanes::shared(subscriber.is_for_polls),
+                    lanes::shared(subscriber.class),
                     selection,
                     subscriber,
                 ));
@@ -132,7 +145,7 @@ pub async fn run(client: Client, mut requests: UnboundedReceiver<Subscribe>) {
                     provider,
                     lane,
                     moved: Moved::default(),
-                    standing: Box::new(Standing::new(view.clone())),
+                    standing: Box::new(Standing::for_class(view.clone(), lanes::class(lane))),
                     reader: Reader {
                         id: client.0.endpoint.unique(),
                         choices: Choices::default(),
@@ -234,6 +247,9 @@ impl Target {
                     }
                     (published, later) = (Some(pin), next);
                     (failed, backoff) = Default::default();
+                    if lanes::class(lane) == Class::Paced {
+                        sleep_until(asked_at + lanes::PACED_ROUND_INTERVAL).await;
+                    }
                 }
                 (Err(Unavailable(why)), next) => {
                     tracing::debug!("subscriptions pass over version {}: {why}", pin.version());
@@ -326,7 +342,7 @@ impl Target {
             for leaver in standing.take_leavers(lanes::kind(*lane)) {
                 let to = match lanes::kind(*lane) {
                     Lane::Shared => moved.choose_lane(*lane, &leaver),
-                    Lane::Apart => lanes::shared(lanes::is_for_polls(*lane)),
+                    Lane::Apart => lanes::shared(lanes::class(*lane)),
                 };
                 tracing::info!(
                     "a subscription to {} moves from lane {lane} to lane {to}",

@@ -1,28 +1,34 @@
-//! `GET /v1/subscribe?sql=...`: a subscription as server-sent events.
+//! `/v1/subscribe`: subscriptions as server-sent events. A GET follows one query, and a POST several.
 //!
 //! ```text
-//! data: {"version":7,"diff":1,"row":{"job_id":3,"matches":12}}
+//! data: {"query":0,"version":7,"diff":1,"row":{"job_id":3,"matches":12}}
 //!
-//! data: {"version":7,"diff":0}
+//! data: {"query":0,"version":7,"diff":0}
 //! ```
 //!
 //! The next update is asked for only when the last has been written, so a slow reader gets merged
-//! versions. A subscription that fails ends with an event named `error`.
+//! versions. All the updates that are ready go out in one write. A subscription that fails ends with
+//! an event named `error`, and the response ends with its last subscription.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
+use std::io::{self, Write};
 use std::time::Duration;
 
-use axum::body::Body;
-use axum::extract::rejection::QueryRejection;
-use axum::extract::{Query, State};
-use axum::http::header;
-use axum::response::IntoResponse;
-use serde::Deserialize;
+use axum::body::{Body, Bytes};
+use axum::extract::rejection::{BytesRejection, QueryRejection};
+use axum::extract::{FromRequest, Query, Request, State};
+use axum::http::{StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use skewproof_gateway::Client;
-use skewproof_query::{Row, Type, Value};
-use skewproof_serve::{Cursor, Subscription};
+use skewproof_postgres::Subscribing;
+use skewproof_query::{SqlError, Type, Value};
+use skewproof_serve::{Claim, Cursor, Subscription};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::Rejection;
 use crate::guard::Caller;
@@ -31,126 +37,239 @@ use crate::guard::Caller;
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// Events are written in chunks of about this size.
 const CHUNK_BYTES: usize = 64 << 10;
+const MAX_QUERIES: usize = 10_000;
+const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub struct Request {
+pub struct OneQuery {
     sql: String,
+    every_ms: Option<u64>,
 }
 
-pub async fn subscribe(
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ManyQueries {
+    queries: Vec<String>,
+    every_ms: Option<u64>,
+}
+
+pub async fn get(
     State(client): State<Client>,
     Caller(user): Caller,
-    request: Result<Query<Request>, QueryRejection>,
-) -> Result<impl IntoResponse, Rejection> {
-    let Query(request) = request.map_err(|error| {
+    request: Result<Query<OneQuery>, QueryRejection>,
+) -> Result<Response, Rejection> {
+    let Query(OneQuery { sql, every_ms }) = request.map_err(|error| {
         Rejection::invalid(format!(
-            "expected ?sql=SELECT... and no other parameter ({error})"
+            "expected ?sql=SELECT... and no other parameter but every_ms ({error})"
         ))
     })?;
-    // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
-    // It then calls `Client::subscribe`.
-    let (columns, subscription) =
-        skewproof_postgres::subscribe(&client, &request.sql, &user).await?;
-    let mut names = BTreeSet::new();
-    if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
-        let error = "expected a name of its own, as a key in JSON: give it one with AS";
-        return Err(Rejection::invalid(error).in_column(&column.name));
+    respond(&client, &user, vec![(None, sql)], every_ms).await
+}
+
+pub async fn post(
+    State(client): State<Client>,
+    Caller(user): Caller,
+    request: Request,
+) -> Result<Response, Rejection> {
+    const EXPECTED: &str = r#"expected the body {"queries": ["SELECT ..."], "every_ms": 1000}"#;
+    if request.uri().query().is_some_and(|it| !it.is_empty()) {
+        return Err(Rejection::invalid(format!("{EXPECTED}, and no parameter")));
     }
-    let keys = columns
-        .iter()
-        .map(|column| (json!(column.name).to_string(), column.ty))
-        .collect();
-    let events = Events {
-        subscription,
-        keys,
-        unsent: None,
-    };
-    let chunks = futures::stream::unfold(Some(events), |events| async move {
-        let mut events = events?;
-        Some(match events.next_chunk().await {
-            Ok(chunk) => (Ok::<_, Infallible>(chunk), Some(events)),
-            Err(last) => (Ok(last), None),
-        })
+    let body = timeout(BODY_TIME_LIMIT, Bytes::from_request(request, &())).await;
+    let body = body.map_err(|_| Rejection::new(StatusCode::REQUEST_TIMEOUT, EXPECTED))?;
+    let body = body.map_err(|error: BytesRejection| Rejection::new(error.status(), error))?;
+    let ManyQueries { queries, every_ms } = serde_json::from_slice(&body)
+        .map_err(|error| Rejection::invalid(format!("{EXPECTED} ({error})")))?;
+    if !(1..=MAX_QUERIES).contains(&queries.len()) {
+        return Err(Rejection::invalid(format!("expected 1 to {MAX_QUERIES} queries")));
+    }
+    respond(&client, &user, (0..).map(Some).zip(queries).collect(), every_ms).await
+}
+
+async fn respond(
+    client: &Client,
+    user: &str,
+    queries: Vec<(Option<usize>, String)>,
+    every_ms: Option<u64>,
+) -> Result<Response, Rejection> {
+    let mut memory = client.pools().subscriptions.account(user).claim();
+    memory.set(queries.iter().map(|(_, sql)| Subscribing::bytes_for(sql)).sum())?;
+    // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
+    let every = Duration::from_millis(every_ms.unwrap_or(0));
+    let (subscribing, mut feeds) = (Subscribing::begin(client, user, every).await?, VecDeque::new());
+    for (index, sql) in queries {
+        let feed = Feed::start(&subscribing, index, &sql).await;
+        feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
+        tokio::task::yield_now().await;
+    }
+    let chunks = futures::stream::unfold(Events { feeds, memory }, |mut events| async move {
+        Some((Ok::<_, Infallible>(events.next_chunk().await?), events))
     });
     let headers = [
         (header::CONTENT_TYPE, "text/event-stream"),
         (header::CACHE_CONTROL, "no-cache"),
     ];
-    Ok((headers, Body::from_stream(chunks)))
+    Ok((headers, Body::from_stream(chunks)).into_response())
 }
 
+/// The subscriptions of one response.
 struct Events {
+    /// In the order of their turns.
+    feeds: VecDeque<Feed>,
+    memory: Claim,
+}
+
+impl Events {
+    /// Some whole events, unless every subscription has ended.
+    async fn next_chunk(&mut self) -> Option<Vec<u8>> {
+        let (mut chunk, silent_until) = (Vec::new(), Instant::now() + KEEP_ALIVE);
+        while !self.feeds.is_empty() {
+            self.write_ready(&mut chunk);
+            if !chunk.is_empty() {
+                return Some(chunk);
+            } else if Instant::now() >= silent_until {
+                return Some(":\n\n".into());
+            }
+            self.wait(silent_until).await;
+        }
+        None
+    }
+
+    /// Gives each subscription one turn, as far as the chunk has room.
+    fn write_ready(&mut self, chunk: &mut Vec<u8>) {
+        let is_allowed = self.memory.set(self.memory.bytes());
+        for _ in 0..self.feeds.len() {
+            let Some(mut feed) = self.feeds.pop_front_if(|_| chunk.len() < CHUNK_BYTES) else {
+                return;
+            };
+            match is_allowed.clone().and_then(|()| feed.write_update(chunk)) {
+                Ok(()) if feed.unsent.is_some() => self.feeds.push_front(feed),
+                Ok(()) => self.feeds.push_back(feed),
+                Err(error) => feed.write_error(&error, chunk),
+            }
+        }
+    }
+
+    /// Waits until some subscription may have an update. Those that keep to a pace share one timer.
+    async fn wait(&self, at_most: Instant) {
+        let now = Some(Instant::now());
+        let all = self.feeds.iter().map(|feed| &feed.subscription);
+        let (resting, due): (Vec<_>, Vec<_>) = all.partition(|it| it.due() > now);
+        let next_beat = resting.iter().filter_map(|it| it.due()).fold(at_most, Instant::min);
+        let mut ready = FuturesUnordered::from_iter(due.into_iter().map(Subscription::ready));
+        tokio::select! {
+            biased;
+            Some(()) = ready.next() => {}
+            () = sleep_until(next_beat) => {}
+        }
+    }
+}
+
+/// One subscription, and how its events are written.
+struct Feed {
     subscription: Subscription,
-    /// Each column's name as a JSON string, and its type.
+    /// Its place in a POST.
+    index: Option<usize>,
+    /// What comes before each column's value, and its type.
     keys: Vec<(String, Type)>,
     /// How much has been sent of the update that is set aside in the subscription, if one is.
     unsent: Option<Cursor>,
 }
 
-impl Events {
-    /// Some whole events, or as an error the last event of all.
-    async fn next_chunk(&mut self) -> Result<String, String> {
-        let (shared, mut cursor) = match self.unsent.take() {
-            Some(cursor) => (self.subscription.take_back(), cursor),
-            None => match tokio::time::timeout(KEEP_ALIVE, self.subscription.next_shared()).await {
-                Ok(next) => (next, Cursor::default()),
-                Err(_) => return Ok(":\n\n".into()),
-            },
-        };
-        let shared = shared.map_err(|error| {
-            let data = json!({"error": error.message, "code": error.code});
-            format!("event: error\ndata: {data}\n\n")
-        })?;
-        let (version, mut chunk) = (shared.version(), String::new());
-        while let Some((row, copies)) = cursor.next(&shared) {
-            let (diff, row) = (copies.signum(), self.object(row));
-            chunk += &format!("data: {{\"version\":{version},\"diff\":{diff},\"row\":{row}}}\n\n");
-            if chunk.len() >= CHUNK_BYTES {
-                self.subscription.set_aside(shared);
-                self.unsent = Some(cursor);
-                return Ok(chunk);
-            }
+impl Feed {
+    async fn start(subscribing: &Subscribing<'_>, index: Option<usize>, sql: &str) -> Result<Self, Rejection> {
+        let (columns, subscription) = subscribing.to_text(sql).await?;
+        let mut names = BTreeSet::new();
+        if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
+            let error = "expected a name of its own, as a key in JSON: give it one with AS";
+            return Err(Rejection::invalid(error).in_column(&column.name));
         }
-        Ok(chunk + &format!("data: {{\"version\":{version},\"diff\":0}}\n\n"))
+        let commas = std::iter::once("").chain(std::iter::repeat(","));
+        let keys = (commas.zip(&columns)).map(|(comma, it)| (format!("{comma}{}:", json!(it.name)), it.ty));
+        Ok(Self {
+            subscription,
+            index,
+            keys: keys.collect(),
+            unsent: None,
+        })
     }
 
-    fn object(&self, row: &Row) -> String {
-        let members = self
-            .keys
-            .iter()
-            .zip(row)
-            .map(|((key, ty), value)| format!("{key}:{}", to_json(value, *ty)));
-        format!("{{{}}}", members.collect::<Vec<_>>().join(","))
+    /// Writes its next update if that is ready, or as much of it as fills the chunk.
+    fn write_update(&mut self, chunk: &mut Vec<u8>) -> Result<(), SqlError> {
+        let (update, mut cursor) = match self.unsent.take() {
+            Some(cursor) => (self.subscription.take_back()?, cursor),
+            None => match self.subscription.try_next()? {
+                Some(update) => (update, Cursor::default()),
+                None => return Ok(()),
+            },
+        };
+        let head = match (self.index, update.version()) {
+            (Some(index), version) => format!(r#"data: {{"query":{index},"version":{version},"diff":"#),
+            (None, version) => format!(r#"data: {{"version":{version},"diff":"#),
+        };
+        while let Some((row, copies)) = cursor.next(&update) {
+            chunk.extend(head.as_bytes());
+            chunk.extend(&br#"-1,"row":{"#[usize::from(*copies > 0)..]);
+            for ((key, ty), value) in self.keys.iter().zip(row) {
+                chunk.extend(key.as_bytes());
+                write_json(value, *ty, chunk).map_err(SqlError::internal)?;
+            }
+            chunk.extend(b"}}\n\n");
+            if chunk.len() >= CHUNK_BYTES {
+                self.subscription.set_aside(update);
+                self.unsent = Some(cursor);
+                return Ok(());
+            }
+        }
+        chunk.extend(head.as_bytes());
+        chunk.extend(b"0}\n\n");
+        Ok(())
+    }
+
+    fn write_error(&self, error: &SqlError, chunk: &mut Vec<u8>) {
+        let mut data = json!({"error": error.message, "code": error.code});
+        if let Some(index) = self.index {
+            data["query"] = index.into();
+        }
+        chunk.extend(format!("event: error\ndata: {data}\n\n").as_bytes());
     }
 }
 
 /// The form in which NDJSON ingest would accept the value. Numbers keep all their digits.
 pub fn to_json(value: &Value, ty: Type) -> String {
+    let mut json = Vec::new();
+    write_json(value, ty, &mut json).expect("a vector takes any bytes");
+    String::from_utf8_lossy(&json).into_owned()
+}
+
+fn write_json(value: &Value, ty: Type, out: &mut Vec<u8>) -> io::Result<()> {
+    fn serialise(value: impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
+        Ok(serde_json::to_writer(out, &value)?)
+    }
     match value {
-        Value::Null => "null".into(),
-        Value::Boolean(value) => value.to_string(),
-        Value::Int(_) | Value::Decimal { .. } | Value::LongDecimal(_) => value.to_string(),
-        Value::Text(json) if ty == Type::Jsonb => json.to_string(),
+        Value::Null => out.write_all(b"null"),
+        Value::Boolean(value) => serialise(value, out),
+        Value::Int(value) => serialise(value, out),
+        Value::Decimal { .. } | Value::LongDecimal(_) => write!(out, "{value}"),
+        Value::Text(json) if ty == Type::Jsonb => out.write_all(json.as_bytes()),
+        Value::Text(text) => serialise(&**text, out),
         Value::Double(number) if number.is_finite() && ty == Type::Real => {
-            value.printed_as(ty).to_string()
+            write!(out, "{}", value.printed_as(ty))
         }
-        Value::Double(number) if number.is_finite() => json!(number).to_string(),
+        Value::Double(number) if number.is_finite() => serialise(number, out),
         Value::Array(items) => {
-            format!(
-                "[{}]",
-                items
-                    .iter()
-                    .map(|item| to_json(item, ty))
-                    .collect::<Vec<_>>()
-                    .join(",")
-            )
+            out.push(b'[');
+            for (at, item) in items.iter().enumerate() {
+                out.extend((at > 0).then_some(b','));
+                write_json(item, ty, out)?;
+            }
+            out.write_all(b"]")
         }
         Value::Double(_)
-        | Value::Text(_)
         | Value::Date(_)
         | Value::Timestamp(_)
         | Value::TimestampTz(_)
-        | Value::Interval(_) => json!(value.to_string()).to_string(),
+        | Value::Interval(_) => serialise(format_args!("{value}"), out),
     }
 }

@@ -63,7 +63,7 @@ fn authorise(users: &Users, head: &Parts) -> Result<Arc<User>, Rejection> {
         .get::<MatchedPath>()
         .map(MatchedPath::as_str);
     user.rights.check(match (&head.method, route) {
-        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql")) => Action::Read,
+        (&Method::GET | &Method::HEAD, _) | (_, Some("/v1/sql" | "/v1/subscribe")) => Action::Read,
         _ => Action::Administer,
     })?;
     Ok(user)

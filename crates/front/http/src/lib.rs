@@ -53,7 +53,7 @@ pub async fn serve(
         // A POST is handled by `answer` below. These routes only give other methods their 405.
         .route("/v1/streams/{stream}/records", MethodRouter::new())
         .route(ingest::channel::PATH, MethodRouter::new())
-        .route("/v1/subscribe", get(events::subscribe))
+        .route("/v1/subscribe", get(events::get).post(events::post))
         .merge(console::api(client.clone()))
         .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
     if let Some(users) = users.clone() {

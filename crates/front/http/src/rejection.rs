@@ -66,6 +66,13 @@ impl Rejection {
             .in_column(&column.name)
     }
 
+    pub(crate) fn in_query(mut self, index: Option<usize>) -> Self {
+        if let Some(index) = index {
+            self.error = format!("query {index}: {}", self.error);
+        }
+        self
+    }
+
     pub(crate) fn in_column(mut self, name: &str) -> Self {
         let name = shorten(name);
         self.error = format!("column \"{name}\": {}", self.error);

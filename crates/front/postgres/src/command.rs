@@ -1,6 +1,7 @@
 //! Sorts parsed statements into the commands that a session runs, and refuses the rest.
 
 use std::collections::HashSet;
+use std::time::Duration;
 
 use skewproof_query::input::parse_interval;
 use skewproof_query::{SessionZone, SqlError, TimeUnit};
@@ -22,7 +23,7 @@ pub(crate) enum Command {
     CopyFrom(CopyFrom),
     Select(Box<ast::Query>),
     Copy(Box<ast::Query>, CopyFormat),
-    Subscribe(Box<ast::Query>),
+    Subscribe(Box<ast::Query>, Duration),
     Explain(Explained),
     /// `SELECT skewproof.drain(worker)`.
     Drain(Box<ast::Expr>),
@@ -102,7 +103,7 @@ impl Command {
                 Statement::Define(sql) => Ok(Self::Define(sql)),
                 Statement::Explain(subject) => Ok(Self::Explain(subject)),
                 Statement::Insert(insert) => Ok(Self::Write(insert)),
-                Statement::Subscribe(query) => Ok(Self::Subscribe(query)),
+                Statement::Subscribe(query, every) => Ok(Self::Subscribe(query, every)),
                 Statement::Other(other) => classify(*other),
             })
             .collect()
@@ -126,7 +127,7 @@ impl Command {
             | Self::ResetAll
             | Self::Show(_)
             | Self::Deallocate(_) => return Ok(()),
-            Self::Select(_) | Self::Copy(..) | Self::Subscribe(_) | Self::Explain(_) => {
+            Self::Select(_) | Self::Copy(..) | Self::Subscribe(..) | Self::Explain(_) => {
                 Action::Read
             }
             Self::Write(statement) => {
@@ -149,7 +150,7 @@ impl Command {
             self,
             Self::Select(_)
                 | Self::Copy(..)
-                | Self::Subscribe(_)
+                | Self::Subscribe(..)
                 | Self::Explain(_)
                 | Self::Show(_)
         )
@@ -161,7 +162,7 @@ impl Command {
             Self::Select(query)
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
-            | Self::Subscribe(query)
+            | Self::Subscribe(query, _)
             | Self::Explain(Explained::Query(query)) => parameter::uses(query),
             Self::Write(statement) => parameter::uses(statement),
             Self::Drain(worker) => parameter::uses(worker),
@@ -174,7 +175,7 @@ impl Command {
             Self::Select(query)
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
-            | Self::Subscribe(query)
+            | Self::Subscribe(query, _)
             | Self::Explain(Explained::Query(query)) => parameter::substitute(query, parameters)?,
             Self::Write(statement) => parameter::substitute(statement, parameters)?,
             Self::Drain(worker) => parameter::substitute(worker, parameters)?,

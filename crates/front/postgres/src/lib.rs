@@ -35,7 +35,7 @@ pub use queries::Queries;
 use skewproof_execute::Held;
 use skewproof_gateway::ReadMemory;
 use skewproof_query::{Column, Row};
-pub use subscribe::subscribe;
+pub use subscribe::Subscribing;
 pub use wire::serve;
 
 /// A whole result.

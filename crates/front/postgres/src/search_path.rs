@@ -70,7 +70,7 @@ impl SearchPath {
                 let is_bare = has_bare_name(statement, |name| name == target);
                 (is_bare && is_hidden(&target), "a write to a bare name")
             }
-            Command::Subscribe(query) => {
+            Command::Subscribe(query, _) => {
                 (has_bare_name(query, is_hidden), "SUBSCRIBE to a bare name")
             }
             _ => return Ok(()),

@@ -1,59 +1,84 @@
 //! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
 
-use skewproof_gateway::Client;
+use std::time::Duration;
+
+use skewproof_gateway::{Client, Marker};
 use skewproof_query::{Column, SessionZone, SqlError};
-use skewproof_serve::Subscription;
+use skewproof_serve::{Pace, Subscription};
 use skewproof_sql::{Statement, ast};
 
-use crate::command::parse_query;
 use crate::{system, tree_size};
 
-/// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
-pub async fn subscribe(
-    client: &Client,
-    sql: &str,
-    user: &str,
-) -> Result<(Vec<Column>, Subscription), SqlError> {
-    tree_size::within_limit(client, sql, user, to_text(client, sql, user)).await
+/// A subscription keeps its compiled selection, which is this many times smaller than its tree.
+pub(crate) const TREE_PER_SELECTION: usize = 8;
+
+/// Starts subscriptions of one user that keep to one pace.
+pub struct Subscribing<'a> {
+    client: &'a Client,
+    user: &'a str,
+    pace: Pace,
+    marker: Marker,
 }
 
-async fn to_text(
-    client: &Client,
-    sql: &str,
-    user: &str,
-) -> Result<(Vec<Column>, Subscription), SqlError> {
-    match skewproof_sql::parse(sql)?.as_slice() {
-        [Statement::Subscribe(query)] => to_query(client, query, user, &SessionZone::UTC).await,
-        _ => to_query(client, &*parse_query(sql)?, user, &SessionZone::UTC).await,
+impl<'a> Subscribing<'a> {
+    /// They will start at the newest version or a later one.
+    pub async fn begin(client: &'a Client, user: &'a str, every: Duration) -> Result<Self, SqlError> {
+        Ok(Self {
+            client,
+            user,
+            pace: Pace::new(every)?,
+            marker: client.marker().await?,
+        })
     }
-}
 
-pub(crate) async fn to_query(
-    client: &Client,
-    query: &ast::Query,
-    user: &str,
-    zone: &SessionZone,
-) -> Result<(Vec<Column>, Subscription), SqlError> {
-    if is_all_of_producers(query) {
-        return Ok((
-            system::PRODUCERS.columns(),
-            client.subscribe_producers().await?,
-        ));
+    /// About the memory that a subscription to `sql` takes, besides its rows.
+    pub fn bytes_for(sql: &str) -> usize {
+        tree_size::of(sql) / TREE_PER_SELECTION
     }
-    let catalog = client.fresh_catalog().await?;
-    let selection = zone.bind(|| skewproof_sql::plan_selection(&catalog, query));
-    let selection = selection.map_err(|mut error| {
-        if error.code == "0A000" {
-            error.message += " in SUBSCRIBE";
+
+    /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
+    pub async fn to_text(&self, sql: &str) -> Result<(Vec<Column>, Subscription), SqlError> {
+        let subscribing = async {
+            let (query, pace) = match <[_; 1]>::try_from(skewproof_sql::parse(sql)?) {
+                Ok([Statement::Subscribe(query, Duration::ZERO)]) => (query, self.pace.clone()),
+                Ok([Statement::Subscribe(query, every)]) => (query, Pace::new(every)?),
+                Ok([Statement::Other(other)]) => match *other {
+                    ast::Statement::Query(query) => (query, self.pace.clone()),
+                    _ => return Err(not_a_query()),
+                },
+                _ => return Err(not_a_query()),
+            };
+            self.start(&query, &SessionZone::UTC, &pace).await
+        };
+        tree_size::within_limit(self.client, sql, self.user, subscribing).await
+    }
+
+    pub(crate) async fn to_query(&self, query: &ast::Query, zone: &SessionZone) -> Result<(Vec<Column>, Subscription), SqlError> {
+        self.start(query, zone, &self.pace).await
+    }
+
+    async fn start(&self, query: &ast::Query, zone: &SessionZone, pace: &Pace) -> Result<(Vec<Column>, Subscription), SqlError> {
+        if is_all_of_producers(query) {
+            let subscription = self.client.subscribe_producers().await?;
+            return Ok((system::PRODUCERS.columns(), subscription.at_pace(pace)));
         }
-        error
-    })?;
-    let columns = selection.columns.clone();
-    let subscription = client.subscribe(selection, user).await?;
-    Ok((
-        columns,
-        client.tie_to(subscription, skewproof_sql::plain_views_in(&catalog, query)),
-    ))
+        let catalog = self.marker.catalog();
+        let selection = zone.bind(|| skewproof_sql::plan_selection(&catalog, query));
+        let selection = selection.map_err(|mut error| {
+            if error.code == "0A000" {
+                error.message += " in SUBSCRIBE";
+            }
+            error
+        })?;
+        let columns = selection.columns.clone();
+        let subscription = self.marker.subscribe(selection, self.user, pace);
+        let plain_views = skewproof_sql::plain_views_in(&catalog, query);
+        Ok((columns, self.client.tie_to(subscription, plain_views)))
+    }
+}
+
+fn not_a_query() -> SqlError {
+    SqlError::new("42601", "expected one SELECT")
 }
 
 fn is_all_of_producers(query: &ast::Query) -> bool {

@@ -1,5 +1,6 @@
 //! A read of one view that the engine can answer without a general query processor.
 
+use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -8,7 +9,7 @@ use crate::{Column, Expr, SortKey, View};
 
 /// `SELECT outputs FROM view WHERE filter ORDER BY order LIMIT limit OFFSET offset`.
 /// Every expression is over the view's columns.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Selection {
     /// What is read.
     pub view: Arc<View>,
@@ -24,6 +25,14 @@ pub struct Selection {
     pub outputs: Vec<Expr>,
     /// What the reader gets.
     pub columns: Vec<Column>,
+}
+
+/// A view is hashed by its id, since the whole of it would take longer than a small read does.
+impl Hash for Selection {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (self.view.id, &self.filter, &self.order).hash(state);
+        (self.limit, self.offset, &self.outputs, &self.columns).hash(state);
+    }
 }
 
 impl Selection {

@@ -1,14 +1,17 @@
 //! Splits SQL text into statements and says who should run each.
 
+use std::time::Duration;
+
 use sqlparser::ast;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
+use crate::bind::Binder;
 use crate::definition::Definition;
 use crate::tokens::Unparsed;
 use crate::tokens::{self, Source, is_word, parse_word};
-use crate::{SqlError, syntax, unsupported};
+use crate::{SqlError, Value, syntax, unsupported};
 
 /// One statement of a client's text.
 #[derive(Clone, Debug, PartialEq)]
@@ -19,8 +22,8 @@ pub enum Statement {
     Explain(Explained),
     /// INSERT: see [`Write`](crate::Write).
     Insert(Box<ast::Statement>),
-    /// `COPY (SUBSCRIBE query) TO STDOUT`, or a bare `SUBSCRIBE query`.
-    Subscribe(Box<ast::Query>),
+    /// `COPY (SUBSCRIBE query) TO STDOUT`, or a bare `SUBSCRIBE query`, and its pace, which is zero for every version.
+    Subscribe(Box<ast::Query>, Duration),
     /// Anything else, SELECT included.
     Other(Box<ast::Statement>),
 }
@@ -51,20 +54,20 @@ fn classify(text: &str, parser: &mut Parser) -> Result<Statement, Unparsed> {
     } else if parser.parse_keyword(Keyword::ABORT) {
         Statement::Other(Box::new(parser.parse_rollback()?))
     } else if parse_word(parser, "SUBSCRIBE") {
-        Statement::Subscribe(subscription(parser)?)
+        Statement::Subscribe(subscription(parser)?, pace(parser)?)
     } else if is_word(parser.peek_nth_token_ref(2), "SUBSCRIBE")
         && parser.parse_keyword(Keyword::COPY)
     {
         parser.expect_token(&Token::LParen)?;
         parser.advance_token();
-        let query = subscription(parser)?;
+        let (query, every) = (subscription(parser)?, pace(parser)?);
         parser.expect_token(&Token::RParen)?;
         parser.expect_keywords(&[Keyword::TO, Keyword::STDOUT])?;
         syntax::refuse([(
             parser.peek_token_ref().token != Token::EOF,
             "an option of COPY (SUBSCRIBE ...)",
         )])?;
-        Statement::Subscribe(query)
+        Statement::Subscribe(query, every)
     } else if let Some(name) = unsupported::statement(parser) {
         return Err(SqlError::unsupported(name).into());
     } else {
@@ -104,6 +107,21 @@ fn subscription(parser: &mut Parser) -> Result<Box<ast::Query>, Unparsed> {
     } else {
         let everything = syntax::select_from(parser.parse_object_name(false)?)?;
         Ok(Box::new(syntax::query_of(ast::SetExpr::Select(everything))))
+    }
+}
+
+/// `[WITH (every = interval)]`.
+fn pace(parser: &mut Parser) -> Result<Duration, Unparsed> {
+    let micros = match &parser.parse_options(Keyword::WITH)?[..] {
+        [] => Value::Int(0),
+        [ast::SqlOption::KeyValue { key, value }] if syntax::name(key) == "every" => {
+            Binder::duration(value, "every")?
+        }
+        _ => Value::Null,
+    };
+    match micros {
+        Value::Int(micros @ 0..) => Ok(Duration::from_micros(micros.cast_unsigned())),
+        _ => Err(SqlError::new("22023", "the one option of SUBSCRIBE is a pace, such as every = '1 s'").into()),
     }
 }
 

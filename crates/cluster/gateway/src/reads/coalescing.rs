@@ -4,6 +4,9 @@
 //! can use. Otherwise it asks the cells for the newest version, which all who are waiting by then can
 //! use. So at most one such read is running, however many clients ask, and a cancelled one costs the
 //! others only time. The answer is forgotten when nobody is waiting.
+//!
+//! Working an aggregate out from what is kept can take a millisecond too. Its readers take turns in the
+//! same way, and that answer stays for as long as it is asked for, so it is worked out once for a version.
 
 use std::sync::{Arc, Mutex, Weak};
 
@@ -35,19 +38,59 @@ struct Answer {
 type Turns = tokio::sync::Mutex<Option<Answer>>;
 
 #[derive(Default)]
-pub struct Coalescing(Mutex<Map<Question, Weak<Turns>>>);
+pub struct Coalescing {
+    plain: Mutex<Map<Question, Weak<Turns>>>,
+    /// The aggregates that were last answered from what is kept, and whether each has been asked since the last sweep.
+    kept: Mutex<Map<Aggregation, (Arc<Turns>, bool)>>,
+}
 
 impl Coalescing {
     pub(super) async fn read(&self, poll: Poll<'_>, read: Read<'_>) -> Result<Fetched, SqlError> {
-        let turns = self.turns_for(read);
+        Self::in_turn(self.turns_for(read), poll, poll.ask_cells(read)).await
+    }
+
+    /// Runs `answer`, unless the aggregate is kept and another reader's answer will do.
+    pub(super) async fn aggregate(
+        &self,
+        poll: Poll<'_>,
+        aggregation: &Aggregation,
+        answer: impl Future<Output = Result<Fetched, SqlError>>,
+    ) -> Result<Fetched, SqlError> {
+        let turns = lock(&self.kept).get_mut(aggregation).map(|(turns, is_used)| {
+            *is_used = true;
+            turns.clone()
+        });
+        let was_kept = turns.is_some();
+        let fetched = match turns {
+            Some(turns) => Self::in_turn(turns, poll, answer).await,
+            None => answer.await,
+        };
+        match (was_kept, fetched.as_ref().is_ok_and(|it| it.cost.rows == 0)) {
+            (false, true) => drop(lock(&self.kept).insert(aggregation.clone(), (Arc::default(), true))),
+            (true, false) => drop(lock(&self.kept).remove(aggregation)),
+            _ => {}
+        }
+        fetched
+    }
+
+    pub fn sweep(&self) {
+        lock(&self.plain).retain(|_, turns| turns.strong_count() > 0);
+        lock(&self.kept).retain(|_, (_, is_used)| std::mem::take(is_used));
+    }
+
+    async fn in_turn(
+        turns: Arc<Turns>,
+        poll: Poll<'_>,
+        answer: impl Future<Output = Result<Fetched, SqlError>>,
+    ) -> Result<Fetched, SqlError> {
         let Ok(mut last) = timeout(timing::READ_DEADLINE, turns.lock()).await else {
-            return poll.ask_cells(read).await;
+            return answer.await;
         };
         let catalog = poll.client.catalog();
         match &*last {
             Some(Answer { rows: None, .. }) => {
                 drop(last);
-                return poll.ask_cells(read).await;
+                return answer.await;
             }
             Some(it) if it.version >= poll.version && Arc::ptr_eq(&it.catalog, &catalog) => {
                 let rows = it.rows.clone().unwrap_or_default();
@@ -58,7 +101,7 @@ impl Coalescing {
             }
             _ => {}
         }
-        let fetched = poll.ask_cells(read).await?;
+        let fetched = answer.await?;
         *last = (Arc::strong_count(&turns) > 1).then(|| Answer {
             catalog,
             version: fetched.version,
@@ -73,8 +116,7 @@ impl Coalescing {
             Read::Rows(selection) => Question::Rows(selection.clone()),
             Read::Aggregate(aggregation) => Question::Aggregate(aggregation.clone()),
         };
-        let mut all = lock(&self.0);
-        all.retain(|_, turns| turns.strong_count() > 0);
+        let mut all = lock(&self.plain);
         let known = all.entry(question).or_default();
         let turns = known.upgrade().unwrap_or_default();
         *known = Arc::downgrade(&turns);

@@ -46,13 +46,13 @@ impl KeptRead {
     }
 
     fn of_selection(kept: &Arc<Kept>) -> Self {
-        let versions = kept.versions.borrow();
+        let versions = &kept.recording;
         Self {
             name: None,
             view: kept.selection.view.name.clone(),
             query: KeptSelection::describe(&kept.selection),
             user: kept.user.clone(),
-            state: match (versions.is_given_up, versions.newest()) {
+            state: match (versions.has_ended(), versions.newest()) {
                 (true, _) => "suspended",
                 (false, None) => "building",
                 (false, Some(_)) => "live",

@@ -74,10 +74,9 @@ impl Polls {
     /// Also returns what makes the tasks that drive it.
     pub fn new() -> (Self, impl FnOnce(&Client) -> [Task; 2]) {
         let (requests, waiting) = mpsc::channel(MAX_WAITING_REQUESTS);
-        let (results, opened) = Results::new();
         let polls = Self {
             history: Mutex::default(),
-            results,
+            results: Results::default(),
             coalescing: Coalescing::default(),
             admission: Admission::default(),
             requests,
@@ -85,7 +84,7 @@ impl Polls {
         let tasks = |client: &Client| {
             [
                 client.clone().log_requests(waiting).map(Ok).boxed(),
-                results::follow_all(client.clone(), opened).map(Ok).boxed(),
+                results::sweep_for_ever(client.clone()).map(Ok).boxed(),
             ]
         };
         (polls, tasks)
@@ -94,7 +93,7 @@ impl Polls {
 
 /// A marker that has been read back. One serves a whole statement: both for binding it, and for reading.
 pub struct Marker {
-    client: Client,
+    pub(crate) client: Client,
     pub(crate) state: Arc<ControlState>,
 }
 
@@ -175,7 +174,13 @@ impl Poll<'_> {
     async fn answer(self, read: Read<'_>) -> Result<Fetched, SqlError> {
         match read {
             Read::Rows(selection) => self.select(selection).await,
-            Read::Aggregate(aggregation) => self.aggregate(aggregation).await,
+            Read::Aggregate(aggregation) => {
+                let answer = Box::pin(self.aggregate(aggregation));
+                match self.snapshot.is_none() && self.asker.keep_above.is_some() {
+                    true => (self.polls().coalescing.aggregate(self, aggregation, answer)).await,
+                    false => answer.await,
+                }
+            }
         }
     }
 
@@ -194,7 +199,7 @@ impl Poll<'_> {
         }
         let (fetched, askings) = self.plain_and_noted(Read::Rows(selection), topic).await?;
         if askings >= ASKINGS_TO_KEEP && results::is_small(&fetched.rows) {
-            results.open(&self.asker.user, kept.pieces, fetched.cost);
+            results.open(self, kept.pieces, fetched.cost);
         }
         Ok(fetched)
     }

@@ -1,111 +1,38 @@
-//! The selections that this gateway keeps. Each is a subscription like any client's, with the rows
-//! that it has added up to, and its last few updates, by which earlier versions can be had too.
+//! The selections that this gateway keeps. Each is a [`Recording`], which costs nothing at a version
+//! that does not change it.
 //!
 //! They are counted against a budget, of which one user may take half. One that outgrows it, or that
 //! fails, is given up and is not tried again for a while.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use skewproof_control::{Version, is_kept, timing};
 use skewproof_hash::Map;
 use skewproof_net::lock;
-use skewproof_query::{Catalog, ExactRow, Row, Selection, Value};
-use skewproof_serve::{SharedUpdate, Subscriber, is_scan, values_bytes};
-use tokio::sync::{mpsc, watch};
-use tokio::time::{Instant, sleep, timeout};
+use skewproof_query::{Catalog, Row, Selection};
+use skewproof_serve::{Class, Recording, is_scan};
+use tokio::time::{Instant, sleep};
 
 use super::Poll;
 use crate::{Client, Cost};
 
-const BUDGET_BYTES: usize = 512 << 20;
-/// A selection by key is charged at least this, for the work that it makes at every version.
+const BUDGET_BYTES: usize = 4 << 30;
+/// A selection by key is charged at least this, for its watches in the cells.
 const KEYED_BYTES: usize = 32 << 10;
 /// One that is shown every change of its view is charged at least this.
-const UNKEYED_BYTES: usize = 4 << 20;
-/// No larger result is kept or shared, since each of its readers needs a copy.
-const MAX_RESULT_BYTES: usize = 4 << 20;
-/// How many of the latest versions can be read. A transaction's is among them unless it is slow.
-const VERSIONS_KEPT: usize = 64;
+const UNKEYED_BYTES: usize = 32 << 20;
+/// How often they are charged for their present sizes, and dropped if they are unused.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether a result is small enough to keep or to share.
 pub fn is_small(rows: &[Row]) -> bool {
     let mut bytes = 0;
     rows.iter().all(|row| {
-        bytes += row_bytes(row);
-        bytes <= MAX_RESULT_BYTES
+        bytes += Recording::row_bytes(row);
+        bytes <= Recording::MAX_BYTES
     })
-}
-
-fn row_bytes(row: &[Value]) -> usize {
-    size_of::<(Row, i64)>() + values_bytes(row)
-}
-
-/// One selection's rows at its latest versions.
-#[derive(Default)]
-pub(super) struct Versions {
-    /// At the newest version, each with its copies.
-    rows: BTreeMap<ExactRow<Row>, i64>,
-    /// Each with its size. There are none before the first version, or once it has been given up.
-    updates: VecDeque<(Arc<SharedUpdate>, usize)>,
-    row_bytes: usize,
-    update_bytes: usize,
-    pub is_given_up: bool,
-}
-
-impl Versions {
-    pub fn newest(&self) -> Option<Version> {
-        self.numbers().next_back()
-    }
-
-    fn numbers(&self) -> impl DoubleEndedIterator<Item = Version> {
-        self.updates.iter().map(|(it, _)| it.version())
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.row_bytes + self.update_bytes
-    }
-
-    fn apply(&mut self, update: Arc<SharedUpdate>) {
-        let mut size = 0;
-        for (row, copies) in update.changes() {
-            let (bytes, count) = (row_bytes(row), copies.unsigned_abs() as usize);
-            size += bytes;
-            self.row_bytes = match *copies > 0 {
-                true => self.row_bytes.saturating_add(bytes.saturating_mul(count)),
-                false => self.row_bytes.saturating_sub(bytes.saturating_mul(count)),
-            };
-            add(&mut self.rows, row, *copies);
-        }
-        self.update_bytes += size;
-        self.updates.push_back((update, size));
-        while self.updates.len() > VERSIONS_KEPT
-            || (self.updates.len() > 1 && self.update_bytes > MAX_RESULT_BYTES)
-        {
-            self.update_bytes -= self.updates.pop_front().map_or(0, |(_, size)| size);
-        }
-    }
-
-    /// The rows at `version`, unless that was skipped or has been forgotten.
-    fn at(&self, version: Version) -> Option<BTreeMap<ExactRow<Row>, i64>> {
-        let position = self.numbers().position(|it| it == version)?;
-        let mut rows = self.rows.clone();
-        for (later, _) in self.updates.range(position + 1..).rev() {
-            let changes = later.changes().iter().rev();
-            changes.for_each(|(row, copies)| add(&mut rows, row, copies.saturating_neg()));
-        }
-        Some(rows)
-    }
-}
-
-fn add(rows: &mut BTreeMap<ExactRow<Row>, i64>, row: &Row, copies: i64) {
-    let row = ExactRow(row.clone());
-    let sum = copies.saturating_add(rows.remove(&row).unwrap_or(0));
-    if sum != 0 {
-        rows.insert(row, sum);
-    }
 }
 
 /// One kept selection.
@@ -113,10 +40,16 @@ pub(super) struct Kept {
     pub selection: Selection,
     /// Whose share of the budget it takes.
     pub user: Arc<str>,
-    pub versions: watch::Sender<Versions>,
-    pub used_at: Mutex<Instant>,
-    /// What it is charged besides its rows.
+    pub recording: Recording,
+    usage: Mutex<Usage>,
+    /// What it is charged at least.
     base_bytes: usize,
+}
+
+struct Usage {
+    dropped_at: Instant,
+    is_given_up: bool,
+    charged_bytes: usize,
 }
 
 #[derive(Default)]
@@ -142,20 +75,12 @@ impl Inner {
     }
 }
 
+#[derive(Default)]
 pub(super) struct Results {
     inner: Mutex<Inner>,
-    /// The budget bounds this queue.
-    opened: mpsc::UnboundedSender<Arc<Kept>>,
 }
 
 impl Results {
-    /// The receiver is for [`follow_all`].
-    pub fn new() -> (Self, mpsc::UnboundedReceiver<Arc<Kept>>) {
-        let (opened, receiver) = mpsc::unbounded_channel();
-        let inner = Mutex::default();
-        (Self { inner, opened }, receiver)
-    }
-
     pub fn find(&self, pieces: &[Selection]) -> Option<Vec<Arc<Kept>>> {
         let inner = lock(&self.inner);
         (pieces.iter().map(|it| inner.kept.get(it).cloned())).collect()
@@ -167,7 +92,8 @@ impl Results {
 
     /// Starts to keep those of `pieces` that are not kept, as far as the budget goes. `cost` is that
     /// of reading them all plainly, which takes about as much memory as following them.
-    pub fn open(&self, user: &Arc<str>, pieces: Vec<Selection>, cost: Cost) {
+    pub fn open(&self, poll: Poll<'_>, pieces: Vec<Selection>, cost: Cost) {
+        let (user, not_before) = (&poll.asker.user, self.catalog(poll.client).1);
         let (mut inner, share) = (lock(&self.inner), cost.peak_bytes / pieces.len().max(1));
         for selection in pieces {
             let base_bytes = share.max(match is_scan(&selection) {
@@ -175,15 +101,22 @@ impl Results {
                 false => KEYED_BYTES,
             });
             if !inner.kept.contains_key(&selection) && inner.charge(user, 0, base_bytes) {
+                let (mut subscriber, recording) = Recording::new(selection.clone(), not_before);
+                subscriber.class = Class::Polled;
+                subscriber.account = Some(poll.client.pools().subscriptions.account(user));
                 let kept = Arc::new(Kept {
                     selection: selection.clone(),
                     user: user.clone(),
-                    versions: watch::Sender::default(),
-                    used_at: Mutex::new(Instant::now()),
+                    recording,
+                    usage: Mutex::new(Usage {
+                        dropped_at: Instant::now() + timing::KEPT_FOR,
+                        is_given_up: false,
+                        charged_bytes: base_bytes,
+                    }),
                     base_bytes,
                 });
-                inner.kept.insert(selection, kept.clone());
-                let _ = self.opened.send(kept);
+                inner.kept.insert(selection, kept);
+                poll.client.place(subscriber);
             }
         }
     }
@@ -196,36 +129,51 @@ impl Results {
         pieces: &[Selection],
     ) -> Option<(Version, Vec<(Row, i64)>)> {
         let (kept, view) = (self.find(pieces)?, &pieces.first()?.view);
-        (kept.iter()).for_each(|it| *lock(&it.used_at) = Instant::now());
+        for mut usage in kept.iter().map(|it| lock(&it.usage)).filter(|it| !it.is_given_up) {
+            usage.dropped_at = Instant::now() + timing::KEPT_FOR;
+        }
         // A subscription outlives an ALTER and a replacement, and a version does not say which it
         // came before. So only versions that were cut under the present catalog are used.
         let (catalog, first) = self.catalog(poll.client);
         let is_current = catalog.view(&view.name).is_some_and(|it| it.id == view.id);
         let mut version = poll.version.max(first);
-        let is_possible = |version| poll.snapshot.is_none() || version == poll.version;
-        if !is_current && !is_kept(view.id) {
+        let is_fixed = poll.snapshot.is_some();
+        if !(is_current || is_kept(view.id)) || (is_fixed && version != poll.version) {
             return None;
         }
-        loop {
-            for piece in kept.iter().filter(|_| is_possible(version)) {
-                let is_due = |it: &Versions| it.newest().is_none_or(|newest| newest >= version);
-                let mut versions = piece.versions.subscribe();
-                versions.wait_for(is_due).await.ok()?.newest()?;
+        let rows = loop {
+            let mut common = Version::MAX;
+            for piece in &kept {
+                common = common.min(piece.recording.reach(version).await?);
             }
-            let next =
-                |piece: &Arc<Kept>| piece.versions.borrow().numbers().find(|n| *n >= version);
-            let next = Option::<Vec<_>>::from_iter(kept.iter().map(next))?;
-            version = next.iter().copied().max().filter(|it| is_possible(*it))?;
-            if next.iter().all(|it| *it == version) {
-                break;
+            version = if is_fixed { version } else { common };
+            let found = kept.iter().map(|piece| piece.recording.rows_at(version));
+            match Option::<Vec<_>>::from_iter(found) {
+                Some(rows) => break rows.into_iter().flatten().collect(),
+                None if is_fixed => return None,
+                None => version += 1,
             }
-        }
-        let mut rows = Vec::new();
-        for piece in kept {
-            let found = piece.versions.borrow().at(version)?;
-            rows.extend(found.into_iter().map(|(row, copies)| (row.0, copies)));
-        }
+        };
         Arc::ptr_eq(&catalog, &poll.client.catalog()).then_some((version, rows))
+    }
+
+    fn review(&self, kept: &Kept, now: Instant) {
+        let mut usage = lock(&kept.usage);
+        let (old, mut due) = (usage.charged_bytes, kept.base_bytes.max(kept.recording.bytes().next_multiple_of(KEYED_BYTES / 4)));
+        if now >= usage.dropped_at {
+            kept.recording.end();
+            let mut inner = lock(&self.inner);
+            inner.charge(&kept.user, old, 0);
+            inner.kept.remove(&kept.selection);
+        } else if !usage.is_given_up {
+            if kept.recording.has_ended() || (due != old && !lock(&self.inner).charge(&kept.user, old, due)) {
+                kept.recording.end();
+                due = KEYED_BYTES;
+                lock(&self.inner).charge(&kept.user, old, due);
+                (usage.is_given_up, usage.dropped_at) = (true, now + timing::KEPT_RENEWED_AFTER);
+            }
+            usage.charged_bytes = due;
+        }
     }
 
     /// The present catalog, and a version from which all have been cut under it.
@@ -239,58 +187,15 @@ impl Results {
     }
 }
 
-/// Keeps each selection up to date from when it is opened.
-pub(super) async fn follow_all(client: Client, mut opened: mpsc::UnboundedReceiver<Arc<Kept>>) {
-    let mut following = FuturesUnordered::new();
+pub(super) async fn sweep_for_ever(client: Client) {
+    let results = &client.0.polls.results;
     loop {
-        tokio::select! {
-            biased;
-            Some(kept) = opened.recv() => following.push(follow(&client, kept)),
-            Some(()) = following.next() => {}
-            else => return,
+        sleep(SWEEP_INTERVAL).await;
+        client.0.polls.coalescing.sweep();
+        let now = Instant::now();
+        for kept in results.all() {
+            results.review(&kept, now);
+            tokio::task::consume_budget().await;
         }
     }
-}
-
-async fn follow(client: &Client, kept: Arc<Kept>) {
-    let (results, mut charged) = (&client.0.polls.results, kept.base_bytes);
-    let (mut subscriber, mut subscription) =
-        Subscriber::new(Some(kept.selection.clone()), results.catalog(client).1);
-    subscriber.is_for_polls = true;
-    subscriber.account = Some(client.pools().subscriptions.account(&kept.user));
-    client.place(subscriber);
-    let is_used = || lock(&kept.used_at).elapsed() < timing::KEPT_FOR;
-    while is_used() {
-        let update = match timeout(timing::KEPT_FOR, subscription.next_shared()).await {
-            Ok(Ok(update)) => update,
-            Ok(Err(_)) => break,
-            Err(_) => continue,
-        };
-        kept.versions.send_modify(|it| it.apply(update));
-        let (row_bytes, bytes) = {
-            let versions = kept.versions.borrow();
-            (versions.row_bytes, versions.bytes())
-        };
-        if row_bytes > MAX_RESULT_BYTES {
-            break;
-        }
-        let due = kept.base_bytes.max(bytes);
-        if due != charged && !lock(&results.inner).charge(&kept.user, charged, due) {
-            break;
-        }
-        charged = due;
-    }
-    drop(subscription);
-    kept.versions.send_replace(Versions {
-        is_given_up: true,
-        ..Versions::default()
-    });
-    let least = charged.min(KEYED_BYTES);
-    lock(&results.inner).charge(&kept.user, charged, least);
-    if is_used() {
-        sleep(timing::KEPT_RENEWED_AFTER).await;
-    }
-    let mut inner = lock(&results.inner);
-    inner.charge(&kept.user, least, 0);
-    inner.kept.remove(&kept.selection);
 }

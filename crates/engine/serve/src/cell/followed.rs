@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use hashbrown::HashTable;
 use skewproof_hash::Seed;
+use skewproof_query::Value;
 
 use crate::Key;
 use crate::cell::bloom::BloomFilter;
@@ -22,8 +23,8 @@ struct Group {
 }
 
 impl Group {
-    fn is(&self, watch: WatchId, hash: u64, whole: Option<&Key>) -> bool {
-        (self.hash, self.watch, self.whole.as_ref()) == (hash, watch, whole)
+    fn is(&self, watch: WatchId, hash: u64, whole: Option<&[Value]>) -> bool {
+        (self.hash, self.watch, self.whole.as_deref()) == (hash, watch, whole)
     }
 }
 
@@ -48,20 +49,20 @@ impl Followed {
         self.groups.find(hash, is_it).is_some()
     }
 
-    pub fn has_whole(&self, watch: WatchId, key: &Key, seed: &Seed) -> bool {
+    pub fn has_whole(&self, watch: WatchId, key: &[Value], seed: &Seed) -> bool {
         let hash = hash_key(key, seed);
         let is_it = |held: &Group| held.is(watch, hash, Some(key));
         self.groups.find(hash, is_it).is_some()
     }
 
-    pub fn add_whole(&mut self, watch: WatchId, key: &Key, seed: &Seed) {
+    pub fn add_whole(&mut self, watch: WatchId, key: &[Value], seed: &Seed) {
         if !self.has_whole(watch, key, seed) {
-            self.add(watch, hash_key(key, seed), Some(key.clone()));
+            self.add(watch, hash_key(key, seed), Some(key.into()));
         }
     }
 
     /// Returns whether it was there.
-    pub fn remove_whole(&mut self, watch: WatchId, key: &Key, seed: &Seed) -> bool {
+    pub fn remove_whole(&mut self, watch: WatchId, key: &[Value], seed: &Seed) -> bool {
         self.remove(watch, hash_key(key, seed), Some(key))
     }
 
@@ -88,7 +89,7 @@ impl Followed {
             .add(hash, self.groups.iter().map(|held| held.hash));
     }
 
-    fn remove(&mut self, watch: WatchId, hash: u64, whole: Option<&Key>) -> bool {
+    fn remove(&mut self, watch: WatchId, hash: u64, whole: Option<&[Value]>) -> bool {
         let found = (self.groups).find_entry(hash, |held| held.is(watch, hash, whole));
         found.map(|entry| entry.remove()).is_ok()
     }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, Weak};
 
-use crate::gateway::subscription::{Inbox, lock};
+use crate::gateway::inbox::{Inbox, lock};
 
 /// The most that the readers which have stopped may take.
 const STOPPED_BYTES: usize = 64 << 20;
@@ -20,9 +20,31 @@ const ALL_BYTES: usize = 1 << 30;
 #[derive(Debug, Default)]
 pub struct Backlogs {
     last_id: AtomicU64,
-    by_reader: Mutex<BTreeMap<u64, Backlog>>,
+    ledger: Mutex<Ledger>,
     /// The memory of the largest update that any reader has taken since [`Backlogs::take_load`].
     largest_update: AtomicUsize,
+}
+
+#[derive(Debug, Default)]
+struct Ledger {
+    by_reader: BTreeMap<u64, Backlog>,
+    /// The bytes of the readers that are only slow, and of those that have stopped.
+    sums: [usize; 2],
+}
+
+impl Ledger {
+    fn remove(&mut self, reader: u64) -> Option<Backlog> {
+        let backlog = self.by_reader.remove(&reader)?;
+        self.sums[usize::from(backlog.has_stopped)] -= backlog.bytes;
+        Some(backlog)
+    }
+
+    /// A reader that must be ended.
+    fn culprit(&self) -> Option<u64> {
+        let ([slow, stopped], all) = (self.sums, &self.by_reader);
+        let of_stopped = (stopped > STOPPED_BYTES).then(|| excess(all, STOPPED_BYTES, |it| it.has_stopped));
+        (of_stopped.flatten()).or_else(|| (slow + stopped > ALL_BYTES).then(|| excess(all, ALL_BYTES, |_| true))?)
+    }
 }
 
 #[derive(Debug)]
@@ -36,7 +58,7 @@ pub(super) struct Backlog {
 impl Backlogs {
     /// About the memory that they take together, plus that of the largest update since the last call.
     pub fn take_load(&self) -> usize {
-        let waiting: usize = lock(&self.by_reader).values().map(|it| it.bytes).sum();
+        let waiting: usize = lock(&self.ledger).sums.iter().sum();
         waiting + self.largest_update.swap(0, Ordering::Relaxed)
     }
 
@@ -50,23 +72,23 @@ impl Backlogs {
 
     /// Records a reader's backlog, and returns the inboxes of those that must now be ended.
     pub(super) fn note(&self, reader: u64, backlog: Backlog) -> Vec<Weak<Inbox>> {
-        let mut all = lock(&self.by_reader);
-        let has_grown = all.get(&reader).is_none_or(|known| {
+        let mut all = lock(&self.ledger);
+        let has_grown = all.remove(reader).is_none_or(|known| {
             backlog.bytes > known.bytes || (backlog.has_stopped && !known.has_stopped)
         });
-        all.insert(reader, backlog);
+        all.sums[usize::from(backlog.has_stopped)] += backlog.bytes;
+        all.by_reader.insert(reader, backlog);
         let mut ended = Vec::new();
         while has_grown
-            && let Some(reader) = excess(&all, STOPPED_BYTES, |it| it.has_stopped)
-                .or_else(|| excess(&all, ALL_BYTES, |_| true))
+            && let Some(reader) = all.culprit()
         {
-            ended.extend(all.remove(&reader).map(|it| it.inbox));
+            ended.extend(all.remove(reader).map(|it| it.inbox));
         }
         ended
     }
 
     pub(super) fn forget(&self, reader: u64) {
-        lock(&self.by_reader).remove(&reader);
+        lock(&self.ledger).remove(reader);
     }
 }
 
@@ -101,7 +123,7 @@ mod tests {
         assert_eq!(ended(1, 100, true), 0);
         assert_eq!(ended(2, 2 * STOPPED_BYTES, false), 0);
         assert_eq!(ended(2, 2 * STOPPED_BYTES, true), 1);
-        assert_eq!(Vec::from_iter(lock(&backlogs.by_reader).keys()), [&1, &2]);
+        assert_eq!(Vec::from_iter(lock(&backlogs.ledger).by_reader.keys()), [&1, &2]);
         assert_eq!(ended(3, ALL_BYTES, false), 0);
         assert_eq!(ended(4, ALL_BYTES, false), 1);
     }

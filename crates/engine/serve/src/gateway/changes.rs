@@ -3,7 +3,10 @@
 //! No row has more copies at any version than an `i64` holds, which `held::check_copies` ensures. So a
 //! sum of changes is exact, even if it wraps on the way.
 
-use hashbrown::Equivalent;
+use std::hash::BuildHasher;
+
+use hashbrown::{Equivalent, HashTable};
+use skewproof_hash::Mixer;
 use skewproof_query::{ExactRow, Row, Value};
 
 use crate::{Map, values_bytes};
@@ -11,19 +14,41 @@ use crate::{Map, values_bytes};
 /// Rows with the copies of each to add. A row may come many times.
 pub(crate) type Changes = Vec<(Row, i64)>;
 
-/// Leaves each row that changes at all once, in order, with removals first.
+/// A longer list is added up by hashing, and left in no particular order.
+const MAX_SORTED: usize = 128;
+
+/// Leaves each row that changes at all once, with removals first.
 pub(crate) fn net<R: AsRef<[Value]>>(mut changes: Vec<(R, i64)>) -> Vec<(R, i64)> {
-    changes.sort_unstable_by(|a, b| ExactRow(&a.0).cmp(&ExactRow(&b.0)));
-    changes.dedup_by(|later, kept| {
-        let is_same = ExactRow(&later.0) == ExactRow(&kept.0);
-        if is_same {
-            kept.1 = kept.1.wrapping_add(later.1);
-        }
-        is_same
-    });
+    if changes.len() <= MAX_SORTED {
+        changes.sort_unstable_by(|a, b| ExactRow(&a.0).cmp(&ExactRow(&b.0)));
+        changes.dedup_by(|later, kept| {
+            let is_same = ExactRow(&later.0) == ExactRow(&kept.0);
+            if is_same {
+                kept.1 = kept.1.wrapping_add(later.1);
+            }
+            is_same
+        });
+    } else {
+        add_to_firsts(&mut changes);
+    }
     changes.retain(|(_, copies)| *copies != 0);
     changes.sort_by_key(|(_, copies)| *copies > 0);
     changes
+}
+
+/// Moves the copies of each row to the first change that has it.
+fn add_to_firsts<R: AsRef<[Value]>>(changes: &mut [(R, i64)]) {
+    let mixer = Mixer::default();
+    let hashes = Vec::from_iter(changes.iter().map(|it| mixer.hash_one(ExactRow(&it.0))));
+    let mut firsts = HashTable::<usize>::with_capacity(changes.len());
+    for (at, &hash) in hashes.iter().enumerate() {
+        let is_same = |&first: &usize| {
+            hashes[first] == hash && ExactRow(&changes[first].0) == ExactRow(&changes[at].0)
+        };
+        let first = *firsts.entry(hash, is_same, |it| hashes[*it]).or_insert(at).get();
+        let copies = std::mem::take(&mut changes[at].1);
+        changes[first].1 = changes[first].1.wrapping_add(copies);
+    }
 }
 
 /// About the memory that a change takes, with its place in a list or a map.

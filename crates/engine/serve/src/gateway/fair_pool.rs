@@ -16,7 +16,7 @@ use skewproof_query::SqlError;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
-use crate::gateway::subscription::lock;
+use crate::gateway::inbox::lock;
 
 const SMALL_BYTES: usize = 4 << 20;
 /// How often a claim that waits looks for room.
@@ -291,7 +291,7 @@ impl Account {
         }
     }
 
-    fn check(&self) -> Result<(), SqlError> {
+    pub(super) fn check(&self) -> Result<(), SqlError> {
         if !self.0.is_evicted.load(SeqCst) {
             return Ok(());
         }

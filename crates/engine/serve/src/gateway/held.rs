@@ -5,7 +5,9 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{ExactRow, Row, Shape, SqlError, Value, View};
 
 use crate::gateway::changes::{Changes, net};
+use crate::gateway::packed::Packed;
 use crate::gateway::warming::BATCH;
+use crate::protocol::packed_rows::{PackedRows, unpack};
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
 use crate::{Key, Map, values_bytes};
@@ -73,6 +75,10 @@ fn listed_bytes(part: &Group) -> usize {
 #[derive(Debug, Default)]
 pub(crate) struct Held {
     pub groups: Map<Key, HeldGroup>,
+    /// The whole groups of a search that packs rows, which are not in `groups`.
+    packed: Packed,
+    /// How many of each row's last values no reader is sent.
+    pub hidden_columns: usize,
     /// Groups with parts that their row does not reflect yet.
     stale: Vec<Key>,
     /// The least error of any group.
@@ -95,7 +101,40 @@ impl Held {
     /// About the memory that its groups take.
     pub fn bytes(&self) -> usize {
         debug_assert!(self.bytes > CHECKED_BYTES || self.bytes == self.measure());
-        self.bytes
+        self.bytes + self.packed.bytes()
+    }
+
+    /// How many groups it holds.
+    pub fn len(&self) -> usize {
+        self.groups.len() + self.packed.len()
+    }
+
+    pub fn set_packed(&mut self, cell: CellIndex, news: &PackedRows) {
+        if news.len() > 0 {
+            let mut packed = std::mem::take(&mut self.packed);
+            packed.update(cell, news, |row, sign| self.count_packed(row, sign));
+            self.packed = packed;
+        }
+    }
+
+    /// Forgets the packed rows that came from some cells.
+    pub fn forget_packed(&mut self, is_gone: impl Fn(CellIndex) -> bool) {
+        let mut packed = std::mem::take(&mut self.packed);
+        packed.forget(is_gone, |row, sign| self.count_packed(row, sign));
+        self.packed = packed;
+    }
+
+    fn count_packed(&mut self, row: &[u8], sign: i64) {
+        let Some(changes) = &mut self.changes else {
+            return;
+        };
+        match unpack(row) {
+            Some((values, copies)) => {
+                self.copies += i128::from(copies * sign);
+                changes.push((values, copies * sign));
+            }
+            None => self.fail(malformed()),
+        }
     }
 
     fn measure(&self) -> usize {
@@ -132,11 +171,13 @@ impl Held {
 
     /// Forgets every group, but not how the rows have changed.
     pub fn clear(&mut self) {
+        self.forget_packed(|_| true);
         for group in std::mem::take(&mut self.groups).into_values() {
             self.count(group.row, -1);
         }
         *self = Self {
             changes: self.changes.take().map(net),
+            hidden_columns: self.hidden_columns,
             ..Self::default()
         };
     }
@@ -275,8 +316,7 @@ impl Held {
         }
         self.failure.clone().map_or(Ok(()), Err)?;
         if self.copies > i64::MAX.into() {
-            let rows = self.groups.values().filter_map(|group| group.row.as_ref());
-            check_copies(rows.map(|row| (&row.values, row.copies)))?;
+            self.all_rows()?;
         }
         Ok(())
     }
@@ -347,10 +387,24 @@ impl Held {
         self.failure = self.failure.take().into_iter().chain([error]).min();
     }
 
+    fn each_row(&self) -> impl Iterator<Item = Result<(Row, i64), SqlError>> {
+        let rows = self.groups.values().filter_map(|group| group.row.as_ref());
+        (rows.map(|row| Ok((row.values.clone(), narrow(row.copies)?))))
+            .chain(self.packed.rows().map(|row| unpack(row).ok_or_else(malformed)))
+    }
+
+    /// Every row that it holds, with its copies.
+    pub fn all_rows(&self) -> Result<Changes, SqlError> {
+        let rows: Changes = self.each_row().collect::<Result<_, _>>()?;
+        check_copies(rows.iter().map(|(row, copies)| {
+            (&row[..row.len().saturating_sub(self.hidden_columns)], *copies as Count)
+        }))?;
+        Ok(rows)
+    }
+
     /// The rows as they were before `changes`.
     pub fn published_rows(&self) -> Changes {
-        let rows = self.groups.values().filter_map(|group| group.row.as_ref());
-        let rows = rows.filter_map(|row| Some((row.values.clone(), narrow(row.copies).ok()?)));
+        let rows = self.each_row().flatten();
         let undone = (self.changes.iter().flatten()).map(|(row, copies)| (row.clone(), -copies));
         net(rows.chain(undone).collect())
     }
@@ -398,7 +452,7 @@ fn apply_changes(
 
 /// Fails if equal rows of several groups together have more copies than a subscriber can be told.
 pub(crate) fn check_copies<'a>(
-    rows: impl Iterator<Item = (&'a Row, Count)> + Clone,
+    rows: impl Iterator<Item = (&'a [Value], Count)> + Clone,
 ) -> Result<(), SqlError> {
     let all = rows.clone().map(|(_, copies)| copies);
     if narrow(all.fold(0, Count::saturating_add)).is_ok() {
@@ -411,6 +465,10 @@ pub(crate) fn check_copies<'a>(
         narrow(*sum)?;
     }
     Ok(())
+}
+
+fn malformed() -> SqlError {
+    SqlError::internal("a cell sent a malformed row")
 }
 
 /// A bag's count as a subscriber gets it.

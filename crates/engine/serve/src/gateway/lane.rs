@@ -52,6 +52,10 @@ impl Cost {
         }
     }
 
+    pub fn was_excessive(&self) -> bool {
+        self.was_excessive
+    }
+
     pub fn charge(&mut self, items: usize) {
         self.excess = self.excess.saturating_add(items);
     }
@@ -61,7 +65,7 @@ impl Cost {
         let allowed = (versions as usize).saturating_mul(ITEMS_PER_VERSION);
         self.excess = self.excess.saturating_sub(allowed);
         self.was_excessive |= self.excess > BURST_ITEMS
-            || tracker.held.groups.len() > MAX_HELD
+            || tracker.held.len() > MAX_HELD
             || tracker.followed() > MAX_FOLLOWED;
     }
 }

@@ -6,14 +6,19 @@
 //! | `aggregate` | a one-off aggregate over a view's rows, which the cells compute |
 //! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
 //! | `lane` | which subscriptions are too costly to share their rounds with the rest |
-//! | `subscription`, `updates`, `changes`, `missed`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
+//! | `alert`, `audience` | selections that differ only in a threshold, and share one search |
+//! | `quiet` | how the readers of an unchanged selection learn of a version |
+//! | `recording` | a subscription's recent versions, for reads that repeat |
+//! | `subscribers`, `inbox`, `subscription`, `updates`, `changes`, `missed`, `backlogs` | the delivery of changes to each reader, and the bound on what waits |
 //! | `fair_pool` | the memory of one kind that all users share, such as that of subscriptions |
 //! | `compile`, `slices` | from a selection to the search that cells run |
 //! | `tracker` | one selection: decides whether its answer is known, and what to ask next |
-//! | `held`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
+//! | `held`, `packed`, `limit` | merges parts into rows, and applies OFFSET and LIMIT |
 //! | `links`, `cells` | rounds of requests, and what they need from the cluster |
 
 mod aggregate;
+mod alert;
+mod audience;
 mod backlogs;
 mod cells;
 mod changes;
@@ -21,14 +26,19 @@ mod compile;
 mod errors;
 mod fair_pool;
 mod held;
+mod inbox;
 mod lane;
 mod limit;
 mod links;
 mod missed;
+mod packed;
+mod quiet;
+mod recording;
 mod select;
 mod shared_selection;
 mod slices;
 mod standing;
+mod subscribers;
 mod subscription;
 mod tracker;
 mod updates;
@@ -42,5 +52,7 @@ pub use fair_pool::{Account, Claim, FairPool};
 pub use lane::{Lane, Leaver, Presence};
 pub use select::{is_light, is_scan, select};
 pub use standing::Standing;
-pub use subscription::{Publisher, Subscriber, Subscription};
+pub use recording::Recording;
+pub use subscribers::{Class, Publisher, Subscriber};
+pub use subscription::{Pace, Subscription};
 pub use updates::{Cursor, SharedUpdate, Update};

@@ -10,12 +10,14 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use skewproof_hypercube::CellIndex;
 use skewproof_query::{Selection, SqlError};
 
+use crate::gateway::audience::Audience;
 use crate::gateway::changes::{Bag, Changes};
 use crate::gateway::fair_pool::{Account, Claim};
 use crate::gateway::lane::Cost;
 use crate::gateway::limit::has_limit_or_offset;
 use crate::gateway::links::Links;
-use crate::gateway::subscription::{Subscriber, Subscribers};
+use crate::gateway::quiet::Clock;
+use crate::gateway::subscribers::Subscriber;
 use crate::gateway::tracker::{Progress, Tracker};
 use crate::protocol::{WatchId, WatchReport};
 
@@ -29,14 +31,28 @@ const MAX_PROMPT_NEWS: usize = 256;
 /// Memory is counted in these, so that most versions change no claim.
 const COUNTED_UNIT_BYTES: usize = 4 << 10;
 
+/// What is known of an alert as a host for others.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Hosting {
+    Untried,
+    /// It is opened to find out, even if a looser one may prove small too.
+    OnTrial,
+    Small,
+    /// It has had too many rows, or been too costly.
+    Unfit,
+}
+
 #[derive(Debug)]
 pub(super) struct SharedSelection {
     pub tracker: Tracker,
-    pub subscribers: Subscribers,
+    pub audience: Audience,
     /// The rows last published, if the selection has a LIMIT or an OFFSET.
     published: Bag,
     published_version: u64,
     pub is_open: bool,
+    /// Whether it is on its lane's list of those that the next advance must look at.
+    pub is_active: bool,
+    pub hosting: Hosting,
     /// The version from which it may be closed if it has no readers.
     kept_until: u64,
     /// Whether the tracker has anything to work on.
@@ -53,18 +69,17 @@ pub(super) struct SharedSelection {
 }
 
 impl SharedSelection {
-    pub fn new(id: WatchId, selection: Selection, account: Option<&Account>) -> Self {
-        let mut tracker = Tracker::new(id, selection);
-        if tracker.selection.view.rows_can_leave() {
-            tracker.keep_spares();
-        }
-        Self::of_tracker(tracker, account)
+    pub fn new(id: WatchId, selection: Selection, audience: Audience, account: Option<&Account>) -> Self {
+        let hidden_columns = usize::from(audience.alert.is_some());
+        Self::of_tracker(Tracker::standing(id, selection, hidden_columns), audience, account)
     }
 
-    fn of_tracker(tracker: Tracker, account: Option<&Account>) -> Self {
+    fn of_tracker(tracker: Tracker, audience: Audience, account: Option<&Account>) -> Self {
         Self {
             tracker,
-            subscribers: Subscribers::default(),
+            audience,
+            is_active: false,
+            hosting: Hosting::Untried,
             published: Bag::default(),
             published_version: 0,
             is_open: false,
@@ -79,7 +94,7 @@ impl SharedSelection {
     }
 
     pub fn is_unused(&self, version: u64) -> bool {
-        self.subscribers.is_empty() && version >= self.kept_until && !is_shared(&self.predecessor)
+        self.audience.is_empty() && version >= self.kept_until && !is_shared(&self.predecessor)
     }
 
     pub fn needs_successor(&self) -> bool {
@@ -93,6 +108,7 @@ impl SharedSelection {
             cost: self.cost.of_successor(),
             ..Self::of_tracker(
                 self.tracker.successor(id),
+                Audience::default(),
                 self.memory.as_ref().map(Claim::account),
             )
         }
@@ -110,20 +126,43 @@ impl SharedSelection {
 
     /// Whether it has yet to be opened for its readers' first answer.
     pub fn is_new(&self) -> bool {
-        !self.is_open && self.published_version == 0 && self.subscribers.are_new()
+        !self.is_open && self.published_version == 0 && self.audience.is_new()
     }
 
     /// Opens it if need be, unless it is unused. One that has come from a lane that was further
     /// ahead waits until `version` has caught up, since its readers cannot go back.
     pub fn prepare(&mut self, version: u64, links: &mut Links) {
-        if self.tracker.selection.limit.is_some() && !self.subscribers.is_empty() {
-            self.kept_until = version.saturating_add(LINGER_VERSIONS);
-        }
+        self.linger(version);
         if !self.is_open && !self.is_unused(version) && version >= self.published_version {
             self.deferred.clear();
             self.tracker.open(links);
             (self.is_open, self.has_news) = (true, true);
         }
+    }
+
+    fn linger(&mut self, version: u64) {
+        if self.tracker.selection.limit.is_some() && !self.audience.is_empty() {
+            self.kept_until = version.saturating_add(LINGER_VERSIONS);
+        }
+    }
+
+    /// Whether nothing need be done for it until a cell reports on it, or a reader joins it.
+    pub fn can_rest(&self) -> bool {
+        let is_evicted = self.memory.iter().any(|it| it.account().check().is_err());
+        let is_paired = is_shared(&self.successor) || is_shared(&self.predecessor);
+        (self.is_open && !self.has_news && !is_evicted && !is_paired)
+            && !(self.audience.is_empty() || self.audience.has_newcomers())
+    }
+
+    /// Does what cannot be left for ever to one that rests.
+    pub fn sweep(&mut self, version: u64) {
+        self.audience.sweep();
+        self.linger(version);
+    }
+
+    /// Keeps its readers from going on to a version that it has not published.
+    pub fn halt(&mut self) {
+        self.published_version = self.audience.halt();
     }
 
     pub fn close(&mut self, links: &mut Links) {
@@ -134,11 +173,11 @@ impl SharedSelection {
 
     /// Removes the subscribers that must move, judged by what they asked for.
     pub fn release(&mut self, must_move: impl Fn(&Selection) -> bool) -> Vec<Subscriber> {
-        let published = || match has_limit_or_offset(&self.tracker.selection) {
-            true => self.published.rows(),
-            false => self.tracker.held.published_rows(),
-        };
-        self.subscribers.release(must_move, published)
+        (self.audience).release(must_move, || published(&self.tracker, &self.published))
+    }
+
+    pub fn release_riders(&mut self) -> Vec<Subscriber> {
+        (self.audience).release_riders(|_| true, || published(&self.tracker, &self.published))
     }
 
     /// Whether it needed more rounds than its last version had.
@@ -148,7 +187,7 @@ impl SharedSelection {
 
     /// Whether it has readers who get nothing until a scan has ended.
     pub fn awaits_scan(&self) -> bool {
-        self.is_open && self.tracker.is_scanning() && !self.subscribers.is_empty()
+        self.is_open && self.tracker.is_scanning() && !self.audience.is_empty()
     }
 
     pub fn receive(&mut self, cell: CellIndex, report: WatchReport) {
@@ -189,7 +228,7 @@ impl SharedSelection {
     }
 
     /// Publishes `version` if the tracker settles.
-    pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
+    pub fn step(&mut self, version: u64, links: &mut Links, clock: &Arc<Clock>) -> Result<Progress, SqlError> {
         self.tracker.check_scope(links)?;
         self.receive_deferred();
         self.count_memory()?;
@@ -209,14 +248,24 @@ impl SharedSelection {
             };
         }
         let mut rows = None;
-        if self.subscribers.awaits_rows(version) {
-            let all = self.tracker.rows()?.into_iter();
-            rows = Some(all.map(|(row, copies)| (row.clone(), copies)).collect());
+        if self.audience.awaits_rows(version) {
+            rows = Some(match has_limit_or_offset(&self.tracker.selection) {
+                true => self.published.rows(),
+                false => self.tracker.held.all_rows()?,
+            });
         }
-        self.subscribers.publish(version, changes, rows);
+        self.audience.publish(version, changes, rows, clock);
         self.published_version = version;
         (self.predecessor.iter()).for_each(|has_settled| has_settled.store(true, Relaxed));
         Ok(Progress::Settled)
+    }
+}
+
+/// The rows that its readers have been sent.
+fn published(tracker: &Tracker, limited: &Bag) -> Changes {
+    match has_limit_or_offset(&tracker.selection) {
+        true => limited.rows(),
+        false => tracker.held.published_rows(),
     }
 }
 

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, OnceLock, Weak};
 use skewproof_query::Row;
 
 use crate::gateway::changes::{Changes, change_bytes, net};
-use crate::gateway::subscription::lock;
+use crate::gateway::inbox::lock;
 
 /// The step from the version last read (or from no rows, the first time) to `version`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -97,6 +97,10 @@ impl Step {
         Self::of_parts(listed, Vec::new())
     }
 
+    pub fn empty() -> Arc<Self> {
+        Self::new(Changes::new())
+    }
+
     fn of_parts(listed: Changes, steps: Vec<Arc<Self>>) -> Arc<Self> {
         Arc::new(Self {
             is_empty: listed.is_empty() && steps.is_empty(),
@@ -110,7 +114,7 @@ impl Step {
     /// One step that does what `steps` do together.
     pub fn sum(steps: Vec<Arc<Self>>) -> Arc<Self> {
         let Some(last) = steps.last().cloned() else {
-            return Self::new(Changes::new());
+            return Self::empty();
         };
         if steps.len() == 1 {
             return last;
@@ -137,10 +141,7 @@ impl Step {
             } else {
                 // Most of them may cancel, so only the rest are copied.
                 let all = steps.iter().flat_map(|step| step.changes());
-                let mut all = Vec::from_iter(all.map(|(row, copies)| (row, *copies)));
-                // This sort makes use of each step's order.
-                all.sort_by_key(|(row, _)| *row);
-                let left = net(all);
+                let left = net(Vec::from_iter(all.map(|(row, copies)| (row, *copies))));
                 Vec::from_iter(left.into_iter().map(|(row, copies)| (row.clone(), copies)))
             };
             changes.shrink_to_fit();

@@ -26,6 +26,7 @@ pub(crate) mod error_rows;
 pub(crate) mod group_table;
 pub(crate) mod key_hash;
 pub(crate) mod key_set;
+pub(crate) mod packed_rows;
 pub(crate) mod parts;
 mod row_reader;
 pub(crate) mod search;
@@ -40,6 +41,7 @@ use skewproof_query::{OnError, Scope, SqlError, Value};
 
 use crate::Key;
 use crate::protocol::aggregate::{AggregatePage, AggregatePass};
+use crate::protocol::packed_rows::PackedRows;
 use crate::protocol::parts::PartList;
 use crate::protocol::search::{Outcome, Search};
 use crate::ranking::rank::Rank;
@@ -197,6 +199,8 @@ pub(crate) enum Refusal {
 pub(crate) struct WatchReport {
     /// Whole groups. The cell follows those that may have to be withdrawn.
     pub rows: Vec<(Key, Outcome)>,
+    /// Those of them that have not failed come here instead, if the search [packs rows](Search::packs_rows).
+    pub packed: PackedRows,
     /// Parts that are streamed or followed, or that share a hash with one that is followed. An
     /// empty part replaces one that has vanished.
     pub parts: PartList,
@@ -229,7 +233,8 @@ impl WatchReport {
 
     /// How many groups it mentions.
     pub fn len(&self) -> usize {
-        self.rows.len() + self.parts.len() + self.nominees.len() + self.ceilings.len()
+        let groups = self.rows.len() + self.packed.len() + self.parts.len();
+        groups + self.nominees.len() + self.ceilings.len()
     }
 }
 

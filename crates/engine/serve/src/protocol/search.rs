@@ -88,8 +88,11 @@ pub(crate) struct Search {
     /// better rows are found. If not, a threshold stands for a condition on an aggregate, is fixed,
     /// and applies only to parts.
     pub is_limited: bool,
-    /// Whether it wants some listed groups, or every group of some slices.
+    /// Whether it wants some listed groups, or every group of some slices. A subscription sends cells
+    /// the plan only once, so it does not say so unless it [must](Search::sends_only_parts).
     pub is_slice: bool,
+    /// Whether it is for a subscription to all its rows, which need no ranks.
+    pub packs_rows: bool,
     pub lead: Vec<Lead>,
     pub parts: Parts,
     pub on_error: OnError,

@@ -19,7 +19,7 @@ use crate::own_writes::OwnWrites;
 use crate::read::Reading;
 use crate::settings::Settings;
 use crate::write::{self, CopyIn};
-use crate::{ResultSet, explain, parameter, subscribe};
+use crate::{ResultSet, Subscribing, explain, parameter};
 
 /// What a command has for the client.
 pub(crate) enum Outcome {
@@ -145,11 +145,10 @@ impl Session {
             Command::Empty => Outcome::Empty,
             Command::Select(query) => Outcome::Rows(self.select(query).await?),
             Command::Copy(query, format) => Outcome::Copy(self.select(query).await?, format),
-            Command::Subscribe(query) => {
+            Command::Subscribe(query, every) => {
                 self.require_no_changes("SUBSCRIBE")?;
-                let (columns, subscription) =
-                    subscribe::to_query(&self.client, &query, &self.user, &self.settings.zone())
-                        .await?;
+                let subscribing = Subscribing::begin(&self.client, &self.user, every).await?;
+                let (columns, subscription) = subscribing.to_query(&query, &self.settings.zone()).await?;
                 Outcome::Changes(columns, subscription)
             }
             Command::Explain(subject) => {

@@ -27,6 +27,7 @@ use crate::engine::Engine;
 use crate::error::timed_out;
 use crate::session::{Outcome, Session};
 use crate::settings::{Settings, TIME_ZONE};
+use crate::subscribe::TREE_PER_SELECTION;
 use crate::tree_size;
 
 /// A read that has run this long is given up if its client goes. A shorter one is answered even to
@@ -34,8 +35,6 @@ use crate::tree_size;
 const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection that is being closed has to take the reason.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
-/// A subscription keeps its compiled selection, which is this many times smaller than its tree.
-const TREE_PER_SELECTION: usize = 8;
 /// The settings whose changes a client is told of. A pool passes them on to the sessions that it lends.
 const REPORTED: [&str; 2] = ["application_name", TIME_ZONE];
 

@@ -16,7 +16,7 @@ fn only(sql: &str) -> Statement {
 }
 
 fn selection(sql: &str) -> Result<Selection, SqlError> {
-    let Statement::Subscribe(query) = only(&format!("SUBSCRIBE {sql}")) else {
+    let Statement::Subscribe(query, _) = only(&format!("SUBSCRIBE {sql}")) else {
         panic!("not a subscription")
     };
     skewproof_sql::plan_selection(&catalog(), &query)
@@ -111,7 +111,7 @@ fn statements_are_split_and_classified() {
             Statement::Other(_),
             _,
             _,
-            Statement::Subscribe(_),
+            Statement::Subscribe(..),
             _,
             Statement::Other(_)
         ]

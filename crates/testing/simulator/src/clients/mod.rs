@@ -296,7 +296,7 @@ impl Clients {
 
 /// Binds a query of a view of which the oracle knows nothing.
 pub fn bind_unchecked(catalog: &Catalog, query: &str) -> Result<Selection, SqlError> {
-    let Some(Statement::Subscribe(query)) = parse(&format!("SUBSCRIBE ({query})"))?.pop() else {
+    let Some(Statement::Subscribe(query, _)) = parse(&format!("SUBSCRIBE ({query})"))?.pop() else {
         unreachable!("the statement is a SUBSCRIBE");
     };
     skewproof_sql::plan_selection(catalog, &query)

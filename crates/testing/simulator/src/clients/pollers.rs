@@ -17,7 +17,7 @@ use crate::oracle::panel::Panel;
 
 /// `None` if the workers would not do all of it.
 fn bind(catalog: &Catalog, view: &Model, panel: Panel) -> Result<Option<Source>, SqlError> {
-    let Some(Statement::Subscribe(query)) =
+    let Some(Statement::Subscribe(query, _)) =
         parse(&format!("SUBSCRIBE ({})", panel.sql(view)))?.pop()
     else {
         unreachable!("the statement is a SUBSCRIBE");

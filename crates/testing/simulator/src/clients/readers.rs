@@ -28,7 +28,7 @@ fn bind(catalog: &Catalog, subject: &Subject) -> Result<Option<Selection>, SqlEr
         return Err(SqlError::new("42P01", "the view is not there"));
     }
     match parse(&format!("SUBSCRIBE ({})", subject.sql()))?.pop() {
-        Some(Statement::Subscribe(query)) => {
+        Some(Statement::Subscribe(query, _)) => {
             skewproof_sql::plan_selection(catalog, &query).map(Some)
         }
         _ => unreachable!("the statement is a SUBSCRIBE"),

@@ -7,7 +7,7 @@ use super::Watch;
 use crate::Key;
 use crate::cell::followed::Followed;
 use crate::cell::local::{GroupHandle, Local};
-use crate::protocol::search::{Found, Parts};
+use crate::protocol::search::{Found, Outcome, Parts};
 use crate::ranking::rank::{Place, Rank, is_within};
 use crate::ranking::tally::{Announcements, TalliedPart};
 use crate::ranking::{Reminders, Scores};
@@ -89,7 +89,7 @@ impl Watch {
     ) -> bool {
         match self.span(&local, handle) {
             1 => {
-                self.judge_whole(local, key.into(), group, followed);
+                self.judge_whole(local, key, group, followed);
                 false
             }
             _ if self.search.parts == Parts::Streamed => true,
@@ -104,31 +104,41 @@ impl Watch {
         }
     }
 
-    fn judge_whole(&mut self, local: Local<'_>, key: Key, group: &Group, followed: &mut Followed) {
-        let outcome = self.search.finish(local.view, &key, group);
-        let is_gone = || group.partial.count == 0 || self.search.skips(local.view, &key, group);
+    fn judge_whole(&mut self, local: Local<'_>, key: &[Value], group: &Group, followed: &mut Followed) {
+        let outcome = self.search.finish(local.view, key, group);
+        let is_gone = || group.partial.count == 0 || self.search.skips(local.view, key, group);
         match outcome {
             Ok(None) if !self.follows_rows() && is_gone() => {
-                self.report.rows.push((key, outcome));
+                self.send_whole(key, outcome);
             }
-            Ok(None) if !followed.remove_whole(self.id, &key, &local.view.seed) => {}
+            Ok(None) if !followed.remove_whole(self.id, key, &local.view.seed) => {}
             Ok(Some(mut row))
                 if self.search.is_limited
-                    && !followed.has_whole(self.id, &key, &local.view.seed) =>
+                    && !followed.has_whole(self.id, key, &local.view.seed) =>
             {
                 let rank = std::mem::take(&mut row.rank);
                 self.put_forward(Candidate {
-                    key,
+                    key: key.into(),
                     rank,
                     row: Some(row),
                 });
             }
             _ => {
                 if self.search.is_volatile && matches!(outcome, Ok(Some(_))) {
-                    followed.add_whole(self.id, &key, &local.view.seed);
+                    followed.add_whole(self.id, key, &local.view.seed);
                 }
-                self.report.rows.push((key, outcome));
+                self.send_whole(key, outcome);
             }
+        }
+    }
+
+    fn send_whole(&mut self, key: &[Value], outcome: Outcome) {
+        match &outcome {
+            Ok(None) if self.search.packs_rows => self.report.packed.push(key, None),
+            Ok(Some(row)) if self.search.packs_rows && let Ok(copies) = row.copies.try_into() => {
+                self.report.packed.push(key, Some((copies, &row.values)));
+            }
+            _ => self.report.rows.push((key.into(), outcome)),
         }
     }
 

@@ -123,6 +123,10 @@ impl Links {
         errors.min().cloned().map_or(Ok(()), Err)
     }
 
+    pub fn has_scoped_failures(&self) -> bool {
+        !self.scoped_failures.is_empty()
+    }
+
     pub fn plan(&self) -> &Plan {
         &self.plan
     }

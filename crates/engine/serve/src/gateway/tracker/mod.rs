@@ -42,7 +42,7 @@ use skewproof_query::{Expr, Row, Selection, Shape, SqlError, Value};
 
 use crate::gateway::compile::{compile, fixed_keys};
 use crate::gateway::held::{Held, check_copies, narrow};
-use crate::gateway::limit::{apply_limit, wanted};
+use crate::gateway::limit::{apply_limit, has_limit_or_offset, wanted};
 use crate::gateway::links::Links;
 use crate::gateway::warming::BATCH;
 use crate::protocol::key_set::Fixed;
@@ -168,9 +168,18 @@ impl Tracker {
         }
     }
 
-    /// Keeps spare rows from the start, for a view in which leaders are expected to fall.
-    pub fn keep_spares(&mut self) {
-        self.depth = self.depth_with_spares();
+    /// The tracker of a subscription, whose readers are not sent its last `hidden_columns`.
+    pub fn standing(id: WatchId, selection: Selection, hidden_columns: usize) -> Self {
+        let (mut compiled, threshold) = compile(&selection);
+        compiled.packs_rows = !has_limit_or_offset(&selection);
+        compiled.is_slice &= selection.view.shape == Shape::Total;
+        let mut tracker = Self::of_search(id, selection, compiled, threshold);
+        tracker.held.hidden_columns = hidden_columns;
+        // In such a view, leaders are expected to fall.
+        if tracker.selection.view.rows_can_leave() {
+            tracker.depth = tracker.depth_with_spares();
+        }
+        tracker
     }
 
     fn depth_with_spares(&self) -> usize {
@@ -290,6 +299,7 @@ impl Tracker {
         for (key, outcome) in report.rows.into_iter().filter(|it| is_valid(&it.0)) {
             self.held.set_whole(cell, key, outcome);
         }
+        self.held.set_packed(cell, &report.packed);
         let changes = report.parts.take_changes();
         for (key, changes) in changes.into_iter().filter(|it| is_valid(&it.0)) {
             // The cell mistook this group for a followed one. Changes alone do not bound its rank.
@@ -351,7 +361,7 @@ impl Tracker {
     /// whole round.
     pub fn step(&mut self, version: u64, links: &mut Links) -> Result<Progress, SqlError> {
         self.check_scope(links)?;
-        if self.held.groups.len() > MAX_ROWS {
+        if self.held.len() > MAX_ROWS {
             return Err(too_large(MAX_ROWS));
         }
         if self.is_scanning() {
@@ -422,7 +432,7 @@ impl Tracker {
         let threshold = self.threshold.as_ref().filter(|_| self.search.is_limited);
         let rows = apply_limit(&self.selection, self.held.ranked(threshold))?;
         let rows = rows.iter().map(|&(row, copies)| (&row.values, copies));
-        check_copies(rows.clone())?;
+        check_copies(rows.clone().map(|(row, copies)| (&row[..], copies)))?;
         rows.map(|(row, copies)| Ok((row, narrow(copies)?)))
             .collect()
     }

@@ -33,6 +33,7 @@ impl Tracker {
             return false;
         }
         self.open_in(&new, links);
+        self.held.forget_packed(|cell| replaced[cell]);
         for cell in &new {
             self.tally.forget_cell(*cell);
             self.scanning.remove(cell);

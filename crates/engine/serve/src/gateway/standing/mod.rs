@@ -12,19 +12,27 @@
 //! Nor does a scan hold a version back. It gets one page in each round, and its selection is published
 //! again once it has ended. After the others have been published, scans get rounds of their own: for
 //! as long as there is no later version, and for a share of the time even if there is.
+//!
+//! An advance looks only at the *active* selections. The others *rest*: no cell has reported on them,
+//! so their readers learn of the version from the lane's [clock](super::quiet).
 
-use std::collections::BTreeMap;
+mod hosting;
+mod membership;
+
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_query::{Selection, SqlError, View};
 
-use crate::gateway::lane::{Lane, Leaver};
+use crate::gateway::alert::Family;
 use crate::gateway::links::{Links, Receiver, RoundError};
+use crate::gateway::quiet::Clock;
 use crate::gateway::shared_selection::SharedSelection;
 use crate::gateway::tracker::Progress;
 use crate::protocol::WatchId;
-use crate::{Cells, Map, Subscriber, Subscription, Unavailable};
+use crate::ranking::rank::Place;
+use crate::{Cells, Class, Map, Unavailable};
 
 /// Limits on the time for which the scans that readers wait for may put off the next version.
 const MIN_SCAN_TIME: Duration = Duration::from_millis(50);
@@ -37,10 +45,23 @@ const OPENING_VALUES: usize = 1 << 20;
 /// How many are opened while the cells' sizes are not known yet.
 const GUESSED_OPENINGS: usize = 8;
 
+/// Every selection is looked at within this many versions, to see whether its readers have gone.
+const SWEEP_VERSIONS: usize = 64;
+const MIN_SWEPT: usize = 32;
+
 /// The subscriptions in one lane.
 pub struct Standing {
     view: Arc<View>,
-    selections: BTreeMap<WatchId, SharedSelection>,
+    class: Class,
+    selections: BTreeMap<WatchId, Box<SharedSelection>>,
+    active: BTreeSet<WatchId>,
+    /// Where the next sweep starts.
+    unswept: WatchId,
+    clock: Arc<Clock>,
+    /// The selections that are alerts, by their bounds.
+    families: Map<Arc<Family>, BTreeMap<Place, WatchId>>,
+    /// One alert of each family in which some may now ride on another.
+    unreviewed: Vec<WatchId>,
     ids: Map<Selection, WatchId>,
     next_id: WatchId,
     /// The links of the last advance, if it succeeded or was only interrupted.
@@ -53,9 +74,20 @@ pub struct Standing {
 impl Standing {
     /// No subscriptions yet.
     pub fn new(view: Arc<View>) -> Self {
+        Self::for_class(view, Class::Prompt)
+    }
+
+    /// The same, for subscribers of any one class.
+    pub fn for_class(view: Arc<View>, class: Class) -> Self {
         Self {
             view,
+            class,
             selections: BTreeMap::new(),
+            active: BTreeSet::new(),
+            unswept: 0,
+            clock: Arc::default(),
+            families: Map::default(),
+            unreviewed: Vec::new(),
             ids: Map::default(),
             next_id: 0,
             links: None,
@@ -64,99 +96,44 @@ impl Standing {
         }
     }
 
-    /// A subscription that starts with the next advance to `not_before` or later.
-    pub fn subscribe(&mut self, selection: Selection, not_before: u64) -> Subscription {
-        let (subscriber, subscription) = Subscriber::new(Some(selection.clone()), not_before);
-        self.admit(selection, subscriber);
-        subscription
+    /// Has the next advance look at a selection, and returns it.
+    fn activate(&mut self, id: WatchId) -> Option<&mut SharedSelection> {
+        let shared = self.selections.get_mut(&id)?;
+        if !std::mem::replace(&mut shared.is_active, true) {
+            self.active.insert(id);
+        }
+        Some(shared)
     }
 
-    /// Has `subscriber` sent the rows of `selection`, which is a selection from this view.
-    pub fn admit(&mut self, selection: Selection, subscriber: Subscriber) {
-        self.clear_if_idle();
-        let id = self.ids.get(&selection).copied().unwrap_or_else(|| {
-            let id = self.unused_id();
-            self.ids.insert(selection.clone(), id);
-            id
-        });
-        let new = || SharedSelection::new(id, selection, subscriber.account.as_ref());
-        let shared = self.selections.entry(id).or_insert_with(new);
-        shared.subscribers.join(subscriber)
+    fn activate_all(&mut self) {
+        self.selections.values_mut().for_each(|it| it.is_active = true);
+        self.active = self.selections.keys().copied().collect();
     }
 
-    /// Removes the subscribers that must move, judged by what they asked for. Each can then be
-    /// admitted elsewhere, or closed.
-    pub fn release(&mut self, must_move: impl Fn(&Selection) -> bool) -> Vec<Subscriber> {
-        let selections = self.selections.values_mut();
-        selections
-            .flat_map(|shared| shared.release(&must_move))
-            .collect()
-    }
-
-    /// Takes out the selections that do not belong in a lane of this kind. Those that are left in
-    /// stay exact, so calling this is optional.
-    pub fn take_leavers(&mut self, lane: Lane) -> Vec<Leaver> {
-        let misplaced = self.selections.values().filter(|it| it.lane() != lane);
-        misplaced.for_each(SharedSelection::unsettle);
-        let leaving = |shared: &SharedSelection| shared.lane() != lane || shared.is_succeeded();
-        let mut links = self.links.take();
-        self.hand_over(links.as_mut());
-        let leavers = (self.ids_of(leaving).into_iter())
-            .filter_map(|id| Some(Leaver(Box::new(self.remove(id, links.as_mut())?))))
-            .collect();
-        self.links = links;
-        leavers
-    }
-
+    /// Those of the active selections that are wanted.
     fn ids_of(&self, is_wanted: impl Fn(&SharedSelection) -> bool) -> Vec<WatchId> {
-        let wanted = self.selections.iter().filter(|(_, it)| is_wanted(it));
-        wanted.map(|(id, _)| *id).collect()
+        let active = self.active.iter().copied();
+        active.filter(|id| is_wanted(&self.selections[id])).collect()
     }
 
-    /// Each successor takes the new subscribers of its selection from now on.
-    fn start_successors(&mut self) {
-        for old in self.ids_of(SharedSelection::needs_successor) {
-            let id = self.unused_id();
-            if let Some(new) = (self.selections.get_mut(&old)).map(|it| it.start_successor(id)) {
-                self.ids.insert(new.tracker.selection.clone(), id);
-                self.selections.insert(id, new);
-            }
+    /// Lets those rest that can, and looks in on some of those that do.
+    fn sweep(&mut self) {
+        self.active.retain(|id| {
+            self.selections.get_mut(id).is_some_and(|shared| {
+                shared.is_active = !shared.can_rest();
+                shared.is_active
+            })
+        });
+        let (all, mut waking) = (self.selections.len(), Vec::new());
+        let mut unswept = self.selections.range_mut(self.unswept..);
+        for (id, shared) in unswept.by_ref().take(MIN_SWEPT.max(all / SWEEP_VERSIONS)) {
+            shared.sweep(self.tried);
+            waking.extend((!shared.can_rest()).then_some(*id));
         }
-    }
-
-    /// Moves subscribers to the successors that have settled in this lane.
-    fn hand_over(&mut self, mut links: Option<&mut Links>) {
-        for id in self.ids_of(SharedSelection::is_succeeded) {
-            let current = self.ids.get(&self.selections[&id].tracker.selection);
-            if current.is_some_and(|current| *current != id)
-                && let Some(old) = self.remove(id, links.as_deref_mut())
-            {
-                self.adopt(Leaver(Box::new(old)));
-            }
+        self.unswept = unswept.next().map_or(0, |(id, _)| *id);
+        for id in waking {
+            self.activate(id);
         }
-    }
-
-    /// Takes over a selection of the same view. Its readers go on from the version that they have.
-    pub fn adopt(&mut self, Leaver(mut shared): Leaver) {
-        self.clear_if_idle();
-        let known = self.ids.get(&shared.tracker.selection);
-        if let Some(equal) = known.and_then(|id| self.selections.get_mut(id)) {
-            let subscribers = shared.release(|_| true).into_iter();
-            return subscribers.for_each(|it| equal.subscribers.join(it));
-        }
-        let id = self.unused_id();
-        shared.tracker.id = id;
-        self.ids.insert(shared.tracker.selection.clone(), id);
-        self.selections.insert(id, *shared);
-    }
-
-    fn unused_id(&mut self) -> WatchId {
-        while self.selections.contains_key(&self.next_id) {
-            self.next_id = self.next_id.wrapping_add(1);
-        }
-        let id = self.next_id;
-        self.next_id = id.wrapping_add(1);
-        id
     }
 
     /// Whatever an idle lane has left has not been advanced, so its thresholds are out of date.
@@ -169,9 +146,8 @@ impl Standing {
     /// Whether there is no need to advance: nobody is subscribed, and no top-N is being kept for
     /// readers that may come back.
     pub fn is_idle(&self) -> bool {
-        self.selections
-            .values()
-            .all(|shared| shared.is_unused(self.tried))
+        // The newest is the likeliest to be in use.
+        (self.selections.values().rev()).all(|shared| shared.is_unused(self.tried))
     }
 
     /// The version last advanced to. The next advance is cheaper if cells can still read it.
@@ -183,12 +159,15 @@ impl Standing {
     pub fn close(&mut self, error: SqlError) {
         self.selections
             .values_mut()
-            .for_each(|shared| shared.subscribers.close(&error));
+            .for_each(|shared| shared.audience.close(&error));
         self.clear();
     }
 
     fn clear(&mut self) {
         self.selections.clear();
+        self.active.clear();
+        self.families.clear();
+        self.unreviewed.clear();
         self.ids.clear();
         self.links = None;
     }
@@ -268,6 +247,7 @@ impl Standing {
             return (ahead == cells.version() && links.lead_to(cells)).then_some(links);
         } else if !links.lead_to(cells) {
             let replacement = links.pass_to(&self.view, cells)?;
+            self.activate_all();
             for shared in self.selections.values_mut().filter(|shared| shared.is_open) {
                 shared.has_news |= shared.tracker.replace_cells(&replacement, &mut links);
             }
@@ -276,6 +256,7 @@ impl Standing {
     }
 
     fn new_links(&mut self, cells: &impl Cells) -> Links {
+        self.activate_all();
         self.selections
             .values_mut()
             .for_each(|shared| shared.is_open = false);
@@ -285,16 +266,25 @@ impl Standing {
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), RoundError> {
         let (version, started) = (cells.version(), cells.clock());
         let mut scan_deadline = None;
-        let may_overlap = !self.selections.values().any(SharedSelection::is_behind);
+        let may_overlap = self.class != Class::Paced && self.ids_of(SharedSelection::is_behind).is_empty();
         self.hand_over(Some(links));
+        self.review_families();
+        self.sweep();
         self.open_and_close(links);
         links.start_version();
         links.round(cells, self.receiver()).await?;
-        let open = self.selections.iter().filter(|(_, shared)| shared.is_open);
+        if links.has_scoped_failures() {
+            self.activate_all();
+        }
+        let (open, closed) = (self.ids_of(|it| it.is_open), self.ids_of(|it| !it.is_open));
         let (mut put_off, mut unsettled): (Vec<_>, Vec<_>) =
-            (open.map(|(id, _)| *id)).partition(|id| self.selections[id].can_be_put_off());
+            (open.into_iter()).partition(|id| self.selections[id].can_be_put_off());
+        let mut waiting = self.step(&mut unsettled, version, links);
+        for id in unsettled.iter().chain(&put_off).chain(&closed) {
+            self.selections.get_mut(id).into_iter().for_each(|it| it.halt());
+        }
+        self.clock.tick(version);
         loop {
-            let waiting = self.step(&mut unsettled, version, links);
             if waiting.is_empty() || links.ahead().is_some() {
                 self.step(&mut put_off, version, links);
                 if unsettled.is_empty() || links.ahead().is_some() {
@@ -313,11 +303,12 @@ impl Standing {
             let overlaps = may_overlap
                 && !waiting.is_empty()
                 && waiting.iter().all(is_steady)
-                && !self.selections.values().any(SharedSelection::awaits_scan);
+                && !unsettled.iter().any(|id| self.selections[id].awaits_scan());
             match overlaps.then(|| cells.hold_later()).flatten() {
                 Some(later) => links.last_round(cells, later, self.receiver()).await?,
                 None => links.round(cells, self.receiver()).await?,
             }
+            waiting = self.step(&mut unsettled, version, links);
         }
     }
 
@@ -325,10 +316,10 @@ impl Standing {
     /// this one. Equal time makes neither the scans nor the versions more than twice as slow as they
     /// would be alone.
     fn scan_time(&self, took: Duration) -> Duration {
-        let read = || (self.selections.values()).filter(|it| !it.subscribers.is_empty());
-        if !read().any(SharedSelection::awaits_scan) {
+        let read = || (self.selections.values()).filter(|it| !it.audience.is_empty());
+        if self.ids_of(SharedSelection::awaits_scan).is_empty() {
             Duration::ZERO
-        } else if read().all(SharedSelection::awaits_scan) {
+        } else if read().all(|it| it.awaits_scan()) {
             // Each version may bring more changes than the last, so a fixed time might never do.
             took.max(MAX_SCAN_TIME)
         } else {
@@ -338,7 +329,7 @@ impl Standing {
 
     fn receiver(&mut self) -> impl Receiver {
         |cell, id, report| {
-            if let Some(shared) = self.selections.get_mut(&id) {
+            if let Some(shared) = self.activate(id) {
                 shared.receive(cell, report);
             }
             Ok(())
@@ -348,29 +339,39 @@ impl Standing {
     /// Publishes those of these selections that settle, and leaves the rest. Returns those that wait
     /// for the next round, as opposed to the end of a scan.
     fn step(&mut self, ids: &mut Vec<WatchId>, version: u64, links: &mut Links) -> Vec<WatchId> {
-        let mut waiting = Vec::new();
+        let (mut waiting, mut has_riders) = (Vec::new(), false);
         ids.retain(|id| {
             let Some(shared) = self.selections.get_mut(id) else {
                 return false;
             };
-            match shared.step(version, links) {
+            match shared.step(version, links, &self.clock) {
                 Ok(progress) => {
+                    has_riders |= shared.audience.has_riders();
+                    if shared.audience.alert.is_some() {
+                        self.review_host(*id, progress == Progress::Settled);
+                    }
                     waiting.extend((progress == Progress::Waiting).then_some(*id));
                     progress != Progress::Settled
                 }
                 Err(error) => {
-                    shared.subscribers.close(&error);
-                    self.remove(*id, Some(links));
+                    self.evict_riders(*id);
+                    (self.remove(*id, Some(links)).iter_mut()).for_each(|it| it.audience.close(&error));
                     false
                 }
             }
         });
+        if has_riders {
+            self.clock.ticked.notify_waiters();
+        }
         waiting
     }
 
     fn open_and_close(&mut self, links: &mut Links) {
         let (mut unused, mut coming, listed) = (Vec::new(), 0, links.most_listed_values());
-        for (&id, shared) in &mut self.selections {
+        for &id in &self.active {
+            let Some(shared) = self.selections.get_mut(&id) else {
+ continue;
+ };
             if self.view.group_keys == 0 && shared.is_new() {
                 if coming >= OPENING_VALUES {
                     continue;
@@ -383,17 +384,5 @@ impl Standing {
         for id in unused {
             self.remove(id, Some(links));
         }
-    }
-
-    fn remove(&mut self, id: WatchId, links: Option<&mut Links>) -> Option<SharedSelection> {
-        let mut shared = self.selections.remove(&id)?;
-        if self.ids.get(&shared.tracker.selection) == Some(&id) {
-            self.ids.remove(&shared.tracker.selection);
-        }
-        match links {
-            Some(links) => shared.close(links),
-            None => shared.is_open = false,
-        }
-        Some(shared)
     }
 }
