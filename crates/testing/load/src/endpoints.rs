@@ -36,7 +36,7 @@ pub struct Endpoints {
 pub struct Access {
     /// Checks the gateways.
     pub tls: Connector,
-    token: Token,
+    pub(crate) token: Token,
 }
 
 impl Access {
@@ -118,7 +118,7 @@ impl Endpoints {
     }
 
     /// Uses the token in the environment if there is one, and otherwise the folder's node key.
-    fn access(&self) -> Result<Option<Access>> {
+    pub(crate) fn access(&self) -> Result<Option<Access>> {
         let Some(folder) = self.folder() else {
             return Ok(None);
         };

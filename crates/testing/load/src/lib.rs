@@ -10,6 +10,7 @@ pub mod prefix;
 pub mod produce;
 pub mod range;
 pub mod schema;
+pub mod streaming;
 pub mod table;
 
 pub use endpoints::{Access, Connection, Endpoints, Node};

@@ -232,7 +232,6 @@ impl SharedSelection {
         self.tracker.check_scope(links)?;
         self.receive_deferred();
         self.count_memory()?;
-        let mut changes = Changes::new();
         if self.has_news {
             let progress = self.tracker.step(version, links)?;
             self.count_memory()?;
@@ -240,20 +239,21 @@ impl SharedSelection {
             if progress != Progress::Settled {
                 return Ok(progress);
             }
-            self.has_news = false;
-            changes = match has_limit_or_offset(&self.tracker.selection) {
+        }
+        let needs_rows = self.audience.awaits_rows(version);
+        let (rows, changes) = if has_limit_or_offset(&self.tracker.selection) {
+            let changes = match self.has_news {
                 true => self.published.replace(&self.tracker.rows()?),
-                // Every held row is in the result, so their changes are its changes.
-                false => (self.tracker.held.changes.replace(changes)).unwrap_or_default(),
+                false => Changes::new(),
             };
-        }
-        let mut rows = None;
-        if self.audience.awaits_rows(version) {
-            rows = Some(match has_limit_or_offset(&self.tracker.selection) {
-                true => self.published.rows(),
-                false => self.tracker.held.all_rows()?,
-            });
-        }
+            (needs_rows.then(|| self.published.rows()), changes)
+        } else {
+            // Every held row is in the result, so their changes are its changes.
+            let held = &mut self.tracker.held;
+            let rows = needs_rows.then(|| held.all_rows()).transpose()?;
+            (rows, held.changes.replace(Changes::new()).unwrap_or_default())
+        };
+        self.has_news = false;
         self.audience.publish(version, changes, rows, clock);
         self.published_version = version;
         (self.predecessor.iter()).for_each(|has_settled| has_settled.store(true, Relaxed));

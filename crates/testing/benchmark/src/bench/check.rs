@@ -239,6 +239,9 @@ impl Reading {
         let (mut crowd, mut receipts): (Vec<_>, Vec<_>) =
             (receipts.iter().copied()).partition(|(notes, _)| notes.kind.is_crowd());
         crowd.shuffle(&mut rand::rng());
+        // Most alerts are empty, so half of the sample is drawn from those that have rows.
+        let anyone = crowd.len().min(SAMPLED_CROWD / 2);
+        crowd[anyone..].sort_by_key(|(_, receipt)| receipt.digest == Digest::default());
         receipts.extend(crowd.into_iter().take(SAMPLED_CROWD));
         let mut digests = BTreeMap::<&str, Vec<Digest>>::new();
         for (notes, receipt) in &receipts {

@@ -1,14 +1,17 @@
-//! The crowd of `--subscribers`: many subscriptions of which no two are alike, so that a gateway can
-//! share nothing between them but its rounds.
+//! The crowd of `--subscribers`: many subscriptions of which no two are alike.
 //!
 //! Each keeps to one gateway. Those of the first gateway reconnect when the dashboards do, and the
 //! others stay, so that the figures show what a wave of reconnections costs each side.
 
 use std::collections::HashSet;
+use std::ops::Range;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use arrow::array::AsArray;
+use arrow::datatypes::Float64Type;
 use rand::Rng;
-use skewproof_feed::Feed;
+use rand::seq::SliceRandom;
+use skewproof_feed::{Feed, SECOND};
 
 use super::questions::{Kind, Shape};
 
@@ -16,6 +19,47 @@ use super::questions::{Kind, Shape};
 const JOB_SHARE: usize = 4;
 /// A feed has too few keys if this many draws for each subscriber do not find enough.
 const DRAWS_FOR_EACH: usize = 50;
+
+/// Each of so many may have a connection of its own, and get every version.
+const LARGEST_PLAIN_CROWD: usize = 20_000;
+/// How many readings are looked at to find about the highest of a second.
+const SAMPLED_READINGS: u64 = 200_000;
+/// Thresholds are spread evenly over this much.
+const THRESHOLD_SPREAD: f64 = 0.5;
+
+/// The flags that ask for a crowd.
+#[derive(Clone, Copy, Debug, clap::Args)]
+pub struct CrowdOptions {
+    /// How many further subscriptions to open, of which no two are alike.
+    #[arg(long, default_value_t = 0)]
+    subscribers: usize,
+    /// Whether they come twenty on an HTTP connection, at a pace of one second, and four in five are
+    /// alerts. [default: true for more than 20,000]
+    #[arg(long, value_name = "BOOL")]
+    paced: Option<bool>,
+}
+
+impl CrowdOptions {
+    pub fn is_paced(self) -> bool {
+        self.paced.unwrap_or(self.subscribers > LARGEST_PLAIN_CROWD)
+    }
+
+    pub fn draw(
+        self,
+        gateways: usize,
+        views: (&Feed, &[&'static Shape]),
+        run: Range<u64>,
+        random: &mut impl Rng,
+    ) -> Result<Vec<Member>> {
+        let alerts = if self.is_paced() { self.subscribers / 5 * 4 } else { 0 };
+        let mut members = draw(self.subscribers - alerts, gateways, views, run.clone(), random)?;
+        if alerts > 0 {
+            members.extend(draw_alerts(alerts, gateways, views, run, random)?);
+            members.shuffle(random);
+        }
+        Ok(members)
+    }
+}
 
 /// One subscriber of the crowd.
 pub struct Member {
@@ -34,11 +78,11 @@ impl Member {
 }
 
 /// Draws `count` different subscriptions, to keys that have records at some time in `run`.
-pub fn draw(
+fn draw(
     count: usize,
     gateways: usize,
     (feed, shapes): (&Feed, &[&'static Shape]),
-    run: std::ops::Range<u64>,
+    run: Range<u64>,
     random: &mut impl Rng,
 ) -> Result<Vec<Member>> {
     let (mut members, mut taken) = (Vec::new(), HashSet::new());
@@ -66,6 +110,44 @@ pub fn draw(
         members.len()
     );
     Ok(members)
+}
+
+/// Draws alerts on a machine, on a job and on the whole view in turn, each with a threshold of its own.
+/// Readings drift upward, and the lowest thresholds are passed: those of machines from the start of
+/// `run`, those of jobs ten seconds before its end, and the others three seconds before it.
+fn draw_alerts(
+    count: usize,
+    gateways: usize,
+    (feed, shapes): (&Feed, &[&'static Shape]),
+    run: Range<u64>,
+    random: &mut impl Rng,
+) -> Result<Vec<Member>> {
+    let before_end = |seconds| run.end.saturating_sub(seconds * SECOND).max(run.start);
+    let lowest = [run.start, before_end(10), before_end(3)].map(|at| highest_reading(feed, at));
+    let alert = |number: usize| {
+        let (kind, shape) = (number % 3, shapes[number / 3 % shapes.len()]);
+        let lowest = lowest[kind].context("alerts are on readings of CPU use, which this feed does not have")?;
+        let keys = shape.draw_keys(feed, random.random_range(run.clone()), random);
+        let scope = match kind {
+            0 => format!("machine_id = {} AND ", keys.first),
+            1 => format!("job_id = {} AND ", keys.second),
+            _ => String::new(),
+        };
+        let (view, threshold) = (shape.view, lowest + THRESHOLD_SPREAD * random.random::<f64>());
+        Ok(Member {
+            view,
+            sql: format!("SELECT * FROM {view} WHERE {scope}max_cpu > {threshold:.12}"),
+            gateway: number / 3 % gateways,
+        })
+    };
+    (0..count).map(alert).collect()
+}
+
+fn highest_reading(feed: &Feed, micros: u64) -> Option<f64> {
+    let last = feed.streams().len() - 1;
+    let due = |micros| feed.streams()[last].due(micros);
+    let records = feed.records(last, due(micros)..due(micros + SECOND).min(due(micros) + SAMPLED_READINGS));
+    arrow::compute::max(records.column_by_name("cpu")?.as_primitive_opt::<Float64Type>()?)
 }
 
 #[cfg(test)]

@@ -15,7 +15,8 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use super::crowd;
+use super::crowd::CrowdOptions;
+use super::paced;
 use super::digest::Digest;
 use super::questions::{Kind, Question};
 use super::sample::ShownKeys;
@@ -60,10 +61,10 @@ struct Subscriber {
 
 /// What the dashboards are told.
 #[derive(Clone, Copy, Default)]
-struct Cue {
+pub struct Cue {
     hot_as_of: u64,
-    reconnections: u32,
-    closed: bool,
+    pub reconnections: u32,
+    pub closed: bool,
 }
 
 pub struct Dashboards {
@@ -71,13 +72,14 @@ pub struct Dashboards {
     /// One more than each subscriber's latest version.
     progress: Vec<Arc<AtomicU64>>,
     subscribers: JoinSet<Notes>,
+    paced: JoinSet<Vec<Notes>>,
     pollers: JoinSet<Histogram<u64>>,
     _never_reads: JoinSet<()>,
 }
 
 impl Dashboards {
     /// An eighth of `count` poll. Several views share them equally, and the crowd too.
-    pub fn open(trial: &Arc<Trial>, count: usize, crowd: usize) -> Result<Self> {
+    pub fn open(trial: &Arc<Trial>, count: usize, crowd: CrowdOptions) -> Result<Self> {
         let mut random = SmallRng::seed_from_u64(trial.feed.settings().seed);
         let mut question = |number: usize| {
             let shape = trial.shapes[number % trial.shapes.len()];
@@ -122,12 +124,21 @@ impl Dashboards {
         let _never_reads = JoinSet::from_iter([never_read(trial.clone(), question(0).0)]);
         let (gateways, run) = (trial.cluster.sql.len(), trial.warm_up..trial.micros);
         let views = (&*trial.feed, &trial.shapes[..]);
-        for member in crowd::draw(crowd, gateways, views, run, &mut random)? {
+        let members = crowd.draw(gateways, views, run, &mut random)?;
+        let (at_pace, plain): (Vec<_>, Vec<_>) = members.into_iter().partition(|_| crowd.is_paced());
+        for member in plain {
             let (view, kind, gateway) = (member.view, member.kind(), Some(member.gateway));
             open(view, kind, Box::new(move |_| member.sql.clone()), gateway);
         }
+        let mut paced = JoinSet::new();
+        for members in paced::connections(at_pace) {
+            let reached = Arc::<AtomicU64>::default();
+            progress.push(reached.clone());
+            paced.spawn(paced::subscribe(trial.clone(), members, cue.subscribe(), reached));
+        }
         Ok(Self {
             cue,
+            paced,
             progress,
             subscribers,
             pollers,
@@ -157,7 +168,9 @@ impl Dashboards {
         for poller in self.pollers.join_all().await {
             polls.add(poller).ok().context("too slow a poll")?;
         }
-        Ok((self.subscribers.join_all().await, polls))
+        let mut notes = self.subscribers.join_all().await;
+        notes.extend(self.paced.join_all().await.into_iter().flatten());
+        Ok((notes, polls))
     }
 }
 

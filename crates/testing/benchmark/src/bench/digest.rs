@@ -19,13 +19,18 @@ pub struct Digest(u64);
 impl Digest {
     /// Adds `copies` of a row in COPY's text format.
     pub fn add_text(&mut self, row: &str, copies: i64) -> Result<()> {
+        self.add_fields(row.split('\t'), copies)
+    }
+
+    /// The same, given its fields.
+    pub fn add_fields<'a>(&mut self, row: impl Iterator<Item = &'a str>, copies: i64) -> Result<()> {
         let field = |text: &str| match text.parse() {
             Ok(integer) => Ok(integer_bits(integer)),
             Err(_) if text == "\\N" => Ok(NULL),
             Err(_) => Ok((text.parse().map(double_bits))
                 .unwrap_or_else(|_| FixedState::default().hash_one(text))),
         };
-        self.add(row.split('\t').map(field), copies)
+        self.add(row.map(field), copies)
     }
 
     pub fn of(rows: &RecordBatch) -> Result<Self> {

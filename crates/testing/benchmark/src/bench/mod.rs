@@ -15,6 +15,7 @@ mod footprint;
 mod head_start;
 mod launch;
 mod meter;
+mod paced;
 mod plot;
 mod pollers;
 mod questions;
@@ -81,9 +82,8 @@ pub struct Args {
     /// How many dashboards to open.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(16..))]
     dashboards: u32,
-    /// How many further subscribers to open, each to a different machine or job.
-    #[arg(long, default_value_t = 0)]
-    subscribers: u32,
+    #[command(flatten)]
+    crowd: crowd::CrowdOptions,
     /// How many rows of each view to compare at the end, at least. A smaller view is compared whole.
     #[arg(long, default_value_t = 10_000_000)]
     check_rows: usize,

@@ -252,25 +252,32 @@ fn tally<'a>(
     arrivals: impl IntoIterator<Item = &'a Arrival>,
     subscribers: &[&Notes],
 ) {
+    // How many subscribers first had the arrival's version at each time, or never did. A subscriber
+    // moves on to its next receipt once the version has passed that of the one before.
+    let (mut moments, mut moves) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    for receipts in subscribers.iter().map(|notes| &notes.receipts) {
+        let time = |at: usize| receipts.get(at).map(|receipt| receipt.at_ms);
+        *moments.entry(time(0)).or_default() += 1;
+        for (at, receipt) in receipts.iter().enumerate() {
+            *moves.entry((receipt.version, receipt.at_ms, time(at + 1))).or_default() += 1;
+        }
+    }
+    let mut moves = moves.into_iter().filter(|((_, from, to), _)| Some(*from) != *to).peekable();
     for arrival in arrivals {
-        let received_at = |notes: &&Notes| {
-            let first = notes
-                .receipts
-                .partition_point(|receipt| receipt.version < arrival.version);
-            notes.receipts.get(first).map(|receipt| receipt.at_ms)
-        };
-        let mut times: Vec<_> = subscribers.iter().map(received_at).collect();
-        times.sort_unstable();
-        let moments: Vec<_> = times.chunk_by(Option::eq).collect();
+        while let Some(((_, from, to), count)) = moves.next_if(|(it, _)| it.0 < arrival.version) {
+            *moments.entry(to).or_default() += count;
+            *moments.entry(Some(from)).or_default() -= count;
+        }
+        moments.retain(|_, count| *count > 0);
         for cohort in &arrival.cohorts {
             let Some(column) = column(cohort.scheduled_ms) else {
                 continue;
             };
             let cell = &mut grid[cohort.stream as usize][column];
-            for moment in &moments {
+            for (moment, count) in &moments {
                 let waited =
-                    moment[0].map(|at_ms| u64::from(at_ms.saturating_sub(cohort.scheduled_ms)));
-                let pairs = u64::from(cohort.records) * moment.len() as u64;
+                    moment.map(|at_ms| u64::from(at_ms.saturating_sub(cohort.scheduled_ms)));
+                let pairs = u64::from(cohort.records) * count;
                 cell.saturating_record_n(waited.unwrap_or(NEVER_MS), pairs);
             }
         }

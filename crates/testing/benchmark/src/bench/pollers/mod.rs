@@ -34,7 +34,8 @@ use super::trial::Trial;
 use panels::{JOB_MINUTES, JOB_MINUTES_SQL, Panel, Variables};
 
 const REFRESH: Duration = Duration::from_secs(5);
-const CONNECTIONS: usize = 100;
+const MIN_CONNECTIONS: usize = 100;
+const DASHBOARDS_ON_A_CONNECTION: usize = 25;
 /// One dashboard gets other variables this often.
 const CHANGE_EVERY: Duration = Duration::from_millis(500);
 /// Waits are reported from this long after the start, or from the middle of a short run.
@@ -107,7 +108,7 @@ impl Pollers {
         Ok(Self {
             options,
             dashboards: Mutex::new(dashboards.collect()),
-            turns: Semaphore::new(CONNECTIONS),
+            turns: Semaphore::new(MIN_CONNECTIONS.max(options.pollers.unwrap_or(0) / DASHBOARDS_ON_A_CONNECTION)),
             idle: Mutex::default(),
             waits: Mutex::default(),
             figures: Mutex::default(),
