@@ -425,7 +425,10 @@ impl Client {
         selection: Selection,
         user: &str,
     ) -> Result<Subscription, SqlError> {
-        Ok(self.marker().await?.subscribe(selection, user, &Pace::default()))
+        Ok(self
+            .marker()
+            .await?
+            .subscribe(selection, user, &Pace::default()))
     }
 
     /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
@@ -449,7 +452,8 @@ impl Client {
     /// The rows of `skewproof.producers` now, and then their changes.
     pub async fn subscribe_producers(&self) -> Result<Subscription, SqlError> {
         let not_before = self.fresh_state().await?.head();
-        let (subscriber, subscription) = Subscriber::counted(None, not_before, &self.0.slow_readers);
+        let (subscriber, subscription) =
+            Subscriber::counted(None, not_before, &self.0.slow_readers);
         self.place(subscriber);
         Ok(subscription)
     }

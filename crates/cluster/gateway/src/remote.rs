@@ -358,6 +358,10 @@ impl Cells for RemoteCells<'_> {
         &self.grid.plan
     }
 
+    fn shared_plan(&self) -> Arc<Plan> {
+        self.grid.plan.clone()
+    }
+
     fn on_error(&self) -> OnError {
         self.provider.on_error
     }

@@ -82,9 +82,17 @@ pub async fn post(
     let ManyQueries { queries, every_ms } = serde_json::from_slice(&body)
         .map_err(|error| Rejection::invalid(format!("{EXPECTED} ({error})")))?;
     if !(1..=MAX_QUERIES).contains(&queries.len()) {
-        return Err(Rejection::invalid(format!("expected 1 to {MAX_QUERIES} queries")));
+        return Err(Rejection::invalid(format!(
+            "expected 1 to {MAX_QUERIES} queries"
+        )));
     }
-    respond(&client, &user, (0..).map(Some).zip(queries).collect(), every_ms).await
+    respond(
+        &client,
+        &user,
+        (0..).map(Some).zip(queries).collect(),
+        every_ms,
+    )
+    .await
 }
 
 async fn respond(
@@ -94,10 +102,18 @@ async fn respond(
     every_ms: Option<u64>,
 ) -> Result<Response, Rejection> {
     let mut memory = client.pools().subscriptions.account(user).claim();
-    memory.set(queries.iter().map(|(_, sql)| Subscribing::bytes_for(sql)).sum())?;
+    memory.set(
+        queries
+            .iter()
+            .map(|(_, sql)| Subscribing::bytes_for(sql))
+            .sum(),
+    )?;
     // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
     let every = Duration::from_millis(every_ms.unwrap_or(0));
-    let (subscribing, mut feeds) = (Subscribing::begin(client, user, every).await?, VecDeque::new());
+    let (subscribing, mut feeds) = (
+        Subscribing::begin(client, user, every).await?,
+        VecDeque::new(),
+    );
     for (index, sql) in queries {
         let feed = Feed::start(&subscribing, index, &sql).await;
         feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
@@ -156,7 +172,10 @@ impl Events {
         let now = Some(Instant::now());
         let all = self.feeds.iter().map(|feed| &feed.subscription);
         let (resting, due): (Vec<_>, Vec<_>) = all.partition(|it| it.due() > now);
-        let next_beat = resting.iter().filter_map(|it| it.due()).fold(at_most, Instant::min);
+        let next_beat = resting
+            .iter()
+            .filter_map(|it| it.due())
+            .fold(at_most, Instant::min);
         let mut ready = FuturesUnordered::from_iter(due.into_iter().map(Subscription::ready));
         tokio::select! {
             biased;
@@ -178,7 +197,11 @@ struct Feed {
 }
 
 impl Feed {
-    async fn start(subscribing: &Subscribing<'_>, index: Option<usize>, sql: &str) -> Result<Self, Rejection> {
+    async fn start(
+        subscribing: &Subscribing<'_>,
+        index: Option<usize>,
+        sql: &str,
+    ) -> Result<Self, Rejection> {
         let (columns, subscription) = subscribing.to_text(sql).await?;
         let mut names = BTreeSet::new();
         if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
@@ -186,7 +209,8 @@ impl Feed {
             return Err(Rejection::invalid(error).in_column(&column.name));
         }
         let commas = std::iter::once("").chain(std::iter::repeat(","));
-        let keys = (commas.zip(&columns)).map(|(comma, it)| (format!("{comma}{}:", json!(it.name)), it.ty));
+        let keys = (commas.zip(&columns))
+            .map(|(comma, it)| (format!("{comma}{}:", json!(it.name)), it.ty));
         Ok(Self {
             subscription,
             index,
@@ -205,7 +229,9 @@ impl Feed {
             },
         };
         let head = match (self.index, update.version()) {
-            (Some(index), version) => format!(r#"data: {{"query":{index},"version":{version},"diff":"#),
+            (Some(index), version) => {
+                format!(r#"data: {{"query":{index},"version":{version},"diff":"#)
+            }
             (None, version) => format!(r#"data: {{"version":{version},"diff":"#),
         };
         while let Some((row, copies)) = cursor.next(&update) {

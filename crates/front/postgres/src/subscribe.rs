@@ -22,7 +22,11 @@ pub struct Subscribing<'a> {
 
 impl<'a> Subscribing<'a> {
     /// They will start at the newest version or a later one.
-    pub async fn begin(client: &'a Client, user: &'a str, every: Duration) -> Result<Self, SqlError> {
+    pub async fn begin(
+        client: &'a Client,
+        user: &'a str,
+        every: Duration,
+    ) -> Result<Self, SqlError> {
         Ok(Self {
             client,
             user,
@@ -53,11 +57,20 @@ impl<'a> Subscribing<'a> {
         tree_size::within_limit(self.client, sql, self.user, subscribing).await
     }
 
-    pub(crate) async fn to_query(&self, query: &ast::Query, zone: &SessionZone) -> Result<(Vec<Column>, Subscription), SqlError> {
+    pub(crate) async fn to_query(
+        &self,
+        query: &ast::Query,
+        zone: &SessionZone,
+    ) -> Result<(Vec<Column>, Subscription), SqlError> {
         self.start(query, zone, &self.pace).await
     }
 
-    async fn start(&self, query: &ast::Query, zone: &SessionZone, pace: &Pace) -> Result<(Vec<Column>, Subscription), SqlError> {
+    async fn start(
+        &self,
+        query: &ast::Query,
+        zone: &SessionZone,
+        pace: &Pace,
+    ) -> Result<(Vec<Column>, Subscription), SqlError> {
         if is_all_of_producers(query) {
             let subscription = self.client.subscribe_producers().await?;
             return Ok((system::PRODUCERS.columns(), subscription.at_pace(pace)));

@@ -121,7 +121,11 @@ fn pace(parser: &mut Parser) -> Result<Duration, Unparsed> {
     };
     match micros {
         Value::Int(micros @ 0..) => Ok(Duration::from_micros(micros.cast_unsigned())),
-        _ => Err(SqlError::new("22023", "the one option of SUBSCRIBE is a pace, such as every = '1 s'").into()),
+        _ => Err(SqlError::new(
+            "22023",
+            "the one option of SUBSCRIBE is a pace, such as every = '1 s'",
+        )
+        .into()),
     }
 }
 

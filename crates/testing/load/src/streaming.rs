@@ -44,7 +44,8 @@ impl Endpoints {
             return match access {
                 None => exchange(socket, request.body(body)?).await,
                 Some(access) => {
-                    let request = request.header(AUTHORIZATION, format!("Bearer {}", access.token.reveal()));
+                    let request =
+                        request.header(AUTHORIZATION, format!("Bearer {}", access.token.reveal()));
                     exchange(access.tls.connect(host, socket).await?, request.body(body)?).await
                 }
             };

@@ -56,17 +56,21 @@ impl Coalescing {
         aggregation: &Aggregation,
         answer: impl Future<Output = Result<Fetched, SqlError>>,
     ) -> Result<Fetched, SqlError> {
-        let turns = lock(&self.kept).get_mut(aggregation).map(|(turns, is_used)| {
-            *is_used = true;
-            turns.clone()
-        });
+        let turns = lock(&self.kept)
+            .get_mut(aggregation)
+            .map(|(turns, is_used)| {
+                *is_used = true;
+                turns.clone()
+            });
         let was_kept = turns.is_some();
         let fetched = match turns {
             Some(turns) => Self::in_turn(turns, poll, answer).await,
             None => answer.await,
         };
         match (was_kept, fetched.as_ref().is_ok_and(|it| it.cost.rows == 0)) {
-            (false, true) => drop(lock(&self.kept).insert(aggregation.clone(), (Arc::default(), true))),
+            (false, true) => {
+                drop(lock(&self.kept).insert(aggregation.clone(), (Arc::default(), true)))
+            }
             (true, false) => drop(lock(&self.kept).remove(aggregation)),
             _ => {}
         }

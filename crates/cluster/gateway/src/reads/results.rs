@@ -129,7 +129,11 @@ impl Results {
         pieces: &[Selection],
     ) -> Option<(Version, Vec<(Row, i64)>)> {
         let (kept, view) = (self.find(pieces)?, &pieces.first()?.view);
-        for mut usage in kept.iter().map(|it| lock(&it.usage)).filter(|it| !it.is_given_up) {
+        for mut usage in kept
+            .iter()
+            .map(|it| lock(&it.usage))
+            .filter(|it| !it.is_given_up)
+        {
             usage.dropped_at = Instant::now() + timing::KEPT_FOR;
         }
         // A subscription outlives an ALTER and a replacement, and a version does not say which it
@@ -159,14 +163,20 @@ impl Results {
 
     fn review(&self, kept: &Kept, now: Instant) {
         let mut usage = lock(&kept.usage);
-        let (old, mut due) = (usage.charged_bytes, kept.base_bytes.max(kept.recording.bytes().next_multiple_of(KEYED_BYTES / 4)));
+        let (old, mut due) = (
+            usage.charged_bytes,
+            kept.base_bytes
+                .max(kept.recording.bytes().next_multiple_of(KEYED_BYTES / 4)),
+        );
         if now >= usage.dropped_at {
             kept.recording.end();
             let mut inner = lock(&self.inner);
             inner.charge(&kept.user, old, 0);
             inner.kept.remove(&kept.selection);
         } else if !usage.is_given_up {
-            if kept.recording.has_ended() || (due != old && !lock(&self.inner).charge(&kept.user, old, due)) {
+            if kept.recording.has_ended()
+                || (due != old && !lock(&self.inner).charge(&kept.user, old, due))
+            {
                 kept.recording.end();
                 due = KEYED_BYTES;
                 lock(&self.inner).charge(&kept.user, old, due);

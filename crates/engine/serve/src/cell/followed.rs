@@ -15,16 +15,35 @@ use crate::Key;
 use crate::cell::bloom::BloomFilter;
 use crate::protocol::WatchId;
 use crate::protocol::key_hash::hash_key;
+use crate::ranking::tally::Margin;
 
 struct Group {
     hash: u64,
     watch: WatchId,
-    whole: Option<Key>,
+    kind: Kind,
+}
+
+enum Kind {
+    Whole(Key),
+    Spanning,
+    /// It is not followed, but its parts' ceilings must keep to this, however small those are.
+    Margined(Margin),
 }
 
 impl Group {
-    fn is(&self, watch: WatchId, hash: u64, whole: Option<&[Value]>) -> bool {
-        (self.hash, self.watch, self.whole.as_deref()) == (hash, watch, whole)
+    fn is_of(&self, watch: WatchId, hash: u64) -> bool {
+        (self.hash, self.watch) == (hash, watch)
+    }
+
+    fn is_whole(&self, key: &[Value]) -> bool {
+        matches!(&self.kind, Kind::Whole(held) if **held == *key)
+    }
+
+    fn margin(&self) -> Option<Margin> {
+        match self.kind {
+            Kind::Margined(margin) => Some(margin),
+            _ => None,
+        }
     }
 }
 
@@ -45,34 +64,43 @@ impl Followed {
     }
 
     pub fn may_have_for(&self, watch: WatchId, hash: u64) -> bool {
-        let is_it = |held: &Group| (held.hash, held.watch) == (hash, watch);
+        let is_it = |held: &Group| held.is_of(watch, hash) && held.margin().is_none();
         self.groups.find(hash, is_it).is_some()
+    }
+
+    pub fn margin(&self, watch: WatchId, hash: u64) -> Option<Margin> {
+        let is_it = |held: &Group| held.is_of(watch, hash) && held.margin().is_some();
+        self.groups.find(hash, is_it)?.margin()
+    }
+
+    pub fn remove_margin(&mut self, watch: WatchId, hash: u64) {
+        self.remove(watch, hash, |held| held.margin().is_some());
     }
 
     pub fn has_whole(&self, watch: WatchId, key: &[Value], seed: &Seed) -> bool {
         let hash = hash_key(key, seed);
-        let is_it = |held: &Group| held.is(watch, hash, Some(key));
+        let is_it = |held: &Group| held.is_of(watch, hash) && held.is_whole(key);
         self.groups.find(hash, is_it).is_some()
     }
 
     pub fn add_whole(&mut self, watch: WatchId, key: &[Value], seed: &Seed) {
         if !self.has_whole(watch, key, seed) {
-            self.add(watch, hash_key(key, seed), Some(key.into()));
+            self.add(watch, hash_key(key, seed), Kind::Whole(key.into()));
         }
     }
 
     /// Returns whether it was there.
     pub fn remove_whole(&mut self, watch: WatchId, key: &[Value], seed: &Seed) -> bool {
-        self.remove(watch, hash_key(key, seed), Some(key))
+        self.remove(watch, hash_key(key, seed), |held| held.is_whole(key))
     }
 
     /// Groups that share a hash each get an entry.
-    pub fn add_spanning(&mut self, watch: WatchId, hash: u64) {
-        self.add(watch, hash, None);
+    pub fn add_spanning(&mut self, watch: WatchId, hash: u64, margin: Option<Margin>) {
+        self.add(watch, hash, margin.map_or(Kind::Spanning, Kind::Margined));
     }
 
     pub fn remove_spanning(&mut self, watch: WatchId, hash: u64) {
-        self.remove(watch, hash, None);
+        self.remove(watch, hash, |held| matches!(held.kind, Kind::Spanning));
     }
 
     /// Drops all the groups of these watches.
@@ -82,15 +110,15 @@ impl Followed {
         }
     }
 
-    fn add(&mut self, watch: WatchId, hash: u64, whole: Option<Key>) {
-        let group = Group { hash, watch, whole };
+    fn add(&mut self, watch: WatchId, hash: u64, kind: Kind) {
+        let group = Group { hash, watch, kind };
         self.groups.insert_unique(hash, group, |held| held.hash);
         self.bloom
             .add(hash, self.groups.iter().map(|held| held.hash));
     }
 
-    fn remove(&mut self, watch: WatchId, hash: u64, whole: Option<&[Value]>) -> bool {
-        let found = (self.groups).find_entry(hash, |held| held.is(watch, hash, whole));
+    fn remove(&mut self, watch: WatchId, hash: u64, is_it: impl Fn(&Group) -> bool) -> bool {
+        let found = (self.groups).find_entry(hash, |held| held.is_of(watch, hash) && is_it(held));
         found.map(|entry| entry.remove()).is_ok()
     }
 }

@@ -28,37 +28,46 @@ impl Family {
     pub fn of(selection: &Selection) -> Option<(Self, Place)> {
         use Comparison::{Equal, Greater, GreaterOrEqual, Less, NotEqual};
         let filter = (selection.filter.as_ref()).filter(|_| !has_limit_or_offset(selection))?;
-        filter.conjuncts().iter().enumerate().rev().find_map(|(condition, expr)| {
-            let Expr::Call(Operator::Compare(comparison), sides, _) = expr else {
-                return None;
-            };
-            let (side, compared, bound) = match &sides[..] {
-                [compared, Expr::Literal(bound, _)] => (1, compared, bound),
-                [Expr::Literal(bound, _), compared] => (0, compared, bound),
-                _ => return None,
-            };
-            if matches!(comparison, Equal | NotEqual) || bound.is_null() || !compared.is_cheap() || compared.can_fail() {
-                return None;
-            }
-            let mut family = Self {
-                template: selection.clone(),
-                position: (condition, side),
-                direction: Direction {
-                    descending: matches!(comparison, Greater | GreaterOrEqual) == (side == 1),
-                    nulls_first: false,
-                },
-                is_strict: matches!(comparison, Greater | Less),
-            };
-            set_bound(&mut family.template, family.position, Value::Null);
-            family.template.outputs.push(compared.clone());
-            family.template.columns.push(Column {
-                name: String::new(),
-                ty: compared.ty(),
-                nullable: true,
-            });
-            let bound = family.direction.place(bound.clone());
-            Some((family, bound))
-        })
+        filter
+            .conjuncts()
+            .iter()
+            .enumerate()
+            .rev()
+            .find_map(|(condition, expr)| {
+                let Expr::Call(Operator::Compare(comparison), sides, _) = expr else {
+                    return None;
+                };
+                let (side, compared, bound) = match &sides[..] {
+                    [compared, Expr::Literal(bound, _)] => (1, compared, bound),
+                    [Expr::Literal(bound, _), compared] => (0, compared, bound),
+                    _ => return None,
+                };
+                if matches!(comparison, Equal | NotEqual)
+                    || bound.is_null()
+                    || !compared.is_cheap()
+                    || compared.can_fail()
+                {
+                    return None;
+                }
+                let mut family = Self {
+                    template: selection.clone(),
+                    position: (condition, side),
+                    direction: Direction {
+                        descending: matches!(comparison, Greater | GreaterOrEqual) == (side == 1),
+                        nulls_first: false,
+                    },
+                    is_strict: matches!(comparison, Greater | Less),
+                };
+                set_bound(&mut family.template, family.position, Value::Null);
+                family.template.outputs.push(compared.clone());
+                family.template.columns.push(Column {
+                    name: String::new(),
+                    ty: compared.ty(),
+                    nullable: true,
+                });
+                let bound = family.direction.place(bound.clone());
+                Some((family, bound))
+            })
     }
 
     /// What the tracker of the alert with this bound follows.

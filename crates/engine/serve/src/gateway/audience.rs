@@ -46,7 +46,9 @@ impl<'a> Placed<'a> {
 
     fn within(&self, bound: &Place) -> Changes {
         let passing = self.1.iter().take_while(|it| self.0.passes(&it.0, bound));
-        passing.map(|(_, row, copies)| (row.clone(), *copies)).collect()
+        passing
+            .map(|(_, row, copies)| (row.clone(), *copies))
+            .collect()
     }
 }
 
@@ -60,7 +62,10 @@ impl Audience {
 
     pub fn join(&mut self, subscriber: Subscriber) {
         let own = self.alert.as_ref().map(|(_, bound)| bound);
-        debug_assert!(subscriber.bound.as_ref() <= own, "a rider is looser than its host");
+        debug_assert!(
+            subscriber.bound.as_ref() <= own,
+            "a rider is looser than its host"
+        );
         match subscriber.bound.clone().filter(|it| Some(it) != own) {
             Some(bound) => {
                 self.newcomers.insert(bound.clone());
@@ -95,8 +100,13 @@ impl Audience {
     /// Forgets some of the readers that have gone.
     pub fn sweep(&mut self) {
         self.own.drop_departed();
-        let mut riders = self.riders.range(self.unswept.take().unwrap_or(Place::Best)..);
-        let gone = riders.by_ref().take(RIDERS_SWEPT).filter(|(_, it)| it.is_empty());
+        let mut riders = self
+            .riders
+            .range(self.unswept.take().unwrap_or(Place::Best)..);
+        let gone = riders
+            .by_ref()
+            .take(RIDERS_SWEPT)
+            .filter(|(_, it)| it.is_empty());
         let gone = Vec::from_iter(gone.map(|(bound, _)| bound.clone()));
         self.unswept = riders.next().map(|(bound, _)| bound.clone());
         gone.iter().for_each(|it| drop(self.riders.remove(it)));
@@ -109,15 +119,30 @@ impl Audience {
     }
 
     /// Publishes a version, given how it differs from the last, and its rows if they are awaited.
-    pub fn publish(&mut self, version: u64, changes: Changes, rows: Option<Changes>, clock: &Arc<Clock>) {
-        let has_moved = self.quiet.take_if(|it| !Arc::ptr_eq(&it.clock, clock)).is_some();
-        let quiet = (self.quiet).get_or_insert_with(|| Arc::new(Quiet::new(clock.clone(), version)));
+    pub fn publish(
+        &mut self,
+        version: u64,
+        changes: Changes,
+        rows: Option<Changes>,
+        clock: &Arc<Clock>,
+    ) {
+        let has_moved = self
+            .quiet
+            .take_if(|it| !Arc::ptr_eq(&it.clock, clock))
+            .is_some();
+        let quiet =
+            (self.quiet).get_or_insert_with(|| Arc::new(Quiet::new(clock.clone(), version)));
         if let Some((family, _)) = self.alert.as_ref().filter(|_| !self.riders.is_empty()) {
             let changes = Placed::new(family, &changes);
             let rows = rows.as_ref().map(|rows| Placed::new(family, rows));
             let publish = |bound: &Place, riders: &mut Subscribers| {
                 let rows = rows.as_ref().filter(|_| riders.awaits_rows(version));
-                riders.publish(version, changes.within(bound), rows.map(|it| it.within(bound)), Some(quiet));
+                riders.publish(
+                    version,
+                    changes.within(bound),
+                    rows.map(|it| it.within(bound)),
+                    Some(quiet),
+                );
             };
             let first = match changes.1.first() {
                 _ if has_moved => &Place::Best,
@@ -139,14 +164,22 @@ impl Audience {
     }
 
     /// Removes the readers that must move. `published` gives the tracker's rows as they were last sent.
-    pub fn release(&mut self, must_move: impl Fn(&Selection) -> bool, published: impl Fn() -> Changes) -> Vec<Subscriber> {
+    pub fn release(
+        &mut self,
+        must_move: impl Fn(&Selection) -> bool,
+        published: impl Fn() -> Changes,
+    ) -> Vec<Subscriber> {
         let mut moving = self.release_riders(&must_move, &published);
         moving.extend((self.own).release(must_move, || shown(published(), self.alert.is_some())));
         moving
     }
 
     /// The same for riders alone, from the tightest to the loosest.
-    pub fn release_riders(&mut self, must_move: impl Fn(&Selection) -> bool, published: impl Fn() -> Changes) -> Vec<Subscriber> {
+    pub fn release_riders(
+        &mut self,
+        must_move: impl Fn(&Selection) -> bool,
+        published: impl Fn() -> Changes,
+    ) -> Vec<Subscriber> {
         let (Some((family, _)), mut moving) = (&self.alert, Vec::new()) else {
             return Vec::new();
         };

@@ -42,8 +42,10 @@ impl Ledger {
     /// A reader that must be ended.
     fn culprit(&self) -> Option<u64> {
         let ([slow, stopped], all) = (self.sums, &self.by_reader);
-        let of_stopped = (stopped > STOPPED_BYTES).then(|| excess(all, STOPPED_BYTES, |it| it.has_stopped));
-        (of_stopped.flatten()).or_else(|| (slow + stopped > ALL_BYTES).then(|| excess(all, ALL_BYTES, |_| true))?)
+        let of_stopped =
+            (stopped > STOPPED_BYTES).then(|| excess(all, STOPPED_BYTES, |it| it.has_stopped));
+        (of_stopped.flatten())
+            .or_else(|| (slow + stopped > ALL_BYTES).then(|| excess(all, ALL_BYTES, |_| true))?)
     }
 }
 
@@ -79,9 +81,7 @@ impl Backlogs {
         all.sums[usize::from(backlog.has_stopped)] += backlog.bytes;
         all.by_reader.insert(reader, backlog);
         let mut ended = Vec::new();
-        while has_grown
-            && let Some(reader) = all.culprit()
-        {
+        while has_grown && let Some(reader) = all.culprit() {
             ended.extend(all.remove(reader).map(|it| it.inbox));
         }
         ended
@@ -123,7 +123,10 @@ mod tests {
         assert_eq!(ended(1, 100, true), 0);
         assert_eq!(ended(2, 2 * STOPPED_BYTES, false), 0);
         assert_eq!(ended(2, 2 * STOPPED_BYTES, true), 1);
-        assert_eq!(Vec::from_iter(lock(&backlogs.ledger).by_reader.keys()), [&1, &2]);
+        assert_eq!(
+            Vec::from_iter(lock(&backlogs.ledger).by_reader.keys()),
+            [&1, &2]
+        );
         assert_eq!(ended(3, ALL_BYTES, false), 0);
         assert_eq!(ended(4, ALL_BYTES, false), 1);
     }

@@ -1,6 +1,7 @@
 //! What a read needs from the cluster, and how it can fail.
 
 use std::pin::Pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_hypercube::{CellIndex, Plan};
@@ -15,6 +16,11 @@ pub trait Cells: Sync {
 
     /// The plan in force at that version.
     fn plan(&self) -> &Plan;
+
+    /// The same, to keep.
+    fn shared_plan(&self) -> Arc<Plan> {
+        Arc::new(self.plan().clone())
+    }
 
     /// The view's `on_error` for this read.
     fn on_error(&self) -> OnError;

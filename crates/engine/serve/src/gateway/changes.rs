@@ -45,7 +45,10 @@ fn add_to_firsts<R: AsRef<[Value]>>(changes: &mut [(R, i64)]) {
         let is_same = |&first: &usize| {
             hashes[first] == hash && ExactRow(&changes[first].0) == ExactRow(&changes[at].0)
         };
-        let first = *firsts.entry(hash, is_same, |it| hashes[*it]).or_insert(at).get();
+        let first = *firsts
+            .entry(hash, is_same, |it| hashes[*it])
+            .or_insert(at)
+            .get();
         let copies = std::mem::take(&mut changes[at].1);
         changes[first].1 = changes[first].1.wrapping_add(copies);
     }

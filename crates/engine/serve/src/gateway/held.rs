@@ -389,15 +389,21 @@ impl Held {
 
     fn each_row(&self) -> impl Iterator<Item = Result<(Row, i64), SqlError>> {
         let rows = self.groups.values().filter_map(|group| group.row.as_ref());
-        (rows.map(|row| Ok((row.values.clone(), narrow(row.copies)?))))
-            .chain(self.packed.rows().map(|row| unpack(row).ok_or_else(malformed)))
+        (rows.map(|row| Ok((row.values.clone(), narrow(row.copies)?)))).chain(
+            self.packed
+                .rows()
+                .map(|row| unpack(row).ok_or_else(malformed)),
+        )
     }
 
     /// Every row that it holds, with its copies.
     pub fn all_rows(&self) -> Result<Changes, SqlError> {
         let rows: Changes = self.each_row().collect::<Result<_, _>>()?;
         check_copies(rows.iter().map(|(row, copies)| {
-            (&row[..row.len().saturating_sub(self.hidden_columns)], *copies as Count)
+            (
+                &row[..row.len().saturating_sub(self.hidden_columns)],
+                *copies as Count,
+            )
         }))?;
         Ok(rows)
     }

@@ -80,7 +80,11 @@ impl Unread {
     }
 
     /// If the reader is behind, returns the memory that the backlog takes, and whether the reader has stopped.
-    fn add(&mut self, update: Arc<SharedUpdate>, quiet: Option<&Arc<Quiet>>) -> Option<(usize, bool)> {
+    fn add(
+        &mut self,
+        update: Arc<SharedUpdate>,
+        quiet: Option<&Arc<Quiet>>,
+    ) -> Option<(usize, bool)> {
         if self.is_discarded {
             return None;
         }
@@ -145,7 +149,10 @@ impl Inbox {
         loop {
             let filled = self.filled.notified();
             let clock = (lock(&self.unread).quiet.as_ref()).map(|(it, _)| it.clock.clone());
-            let ticked = clock.as_ref().map_or(&self.filled, |it| &it.ticked).notified();
+            let ticked = clock
+                .as_ref()
+                .map_or(&self.filled, |it| &it.ticked)
+                .notified();
             if holds(&lock(&self.unread)) {
                 return;
             }
@@ -226,4 +233,3 @@ impl Drop for Inbox {
         self.forget_backlog();
     }
 }
-

@@ -84,7 +84,11 @@ impl Packed {
     }
 
     /// Forgets the rows of some cells, and shows them to `note` in the same way.
-    pub fn forget(&mut self, is_gone: impl Fn(CellIndex) -> bool, mut note: impl FnMut(&[u8], i64)) {
+    pub fn forget(
+        &mut self,
+        is_gone: impl Fn(CellIndex) -> bool,
+        mut note: impl FnMut(&[u8], i64),
+    ) {
         for old in self.records.extract_if(|it| is_gone(it.cell as CellIndex)) {
             self.length -= old.bytes.len();
             note(old.split().1, -1);

@@ -44,7 +44,11 @@ impl Clock {
 
     fn last_before(&self, version: u64) -> u64 {
         let recent = lock(&self.recent);
-        recent.iter().copied().rfind(|it| *it < version).unwrap_or(0)
+        recent
+            .iter()
+            .copied()
+            .rfind(|it| *it < version)
+            .unwrap_or(0)
     }
 }
 

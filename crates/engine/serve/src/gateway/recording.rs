@@ -42,7 +42,8 @@ impl History {
             self.updates.push_back(update);
         }
         while let Some(old) = self.updates.pop_front_if(|it| {
-            newest - it.version() >= RECENT_VERSIONS as u64 || self.update_bytes > Recording::MAX_BYTES
+            newest - it.version() >= RECENT_VERSIONS as u64
+                || self.update_bytes > Recording::MAX_BYTES
         }) {
             (self.oldest, self.update_bytes) = (old.version(), self.update_bytes - old.bytes());
         }
@@ -62,7 +63,10 @@ impl Recording {
     pub fn new(asked: Selection, not_before: u64) -> (Subscriber, Self) {
         let inbox = Inbox::new(None);
         lock(&inbox.unread).history = Some(Box::default());
-        (Subscriber::with_inbox(Some(asked), not_before, inbox.clone()).0, Self(inbox))
+        (
+            Subscriber::with_inbox(Some(asked), not_before, inbox.clone()).0,
+            Self(inbox),
+        )
     }
 
     /// What a row counts as.
@@ -89,15 +93,23 @@ impl Recording {
     pub fn rows_at(&self, version: u64) -> Option<Vec<(Row, i64)>> {
         let unread = lock(&self.0.unread);
         let history = (unread.history.as_ref()).filter(|it| (1..=version).contains(&it.oldest))?;
-        let was_quiet = |(quiet, from): &(Arc<super::quiet::Quiet>, u64)| *from <= version && quiet.covers(version);
+        let was_quiet = |(quiet, from): &(Arc<super::quiet::Quiet>, u64)| {
+            *from <= version && quiet.covers(version)
+        };
         let is_known = version == history.oldest
             || unread.quiet.as_ref().is_some_and(was_quiet)
             || history.updates.iter().any(|it| it.version() == version);
         let mut rows = is_known.then(|| history.rows.rows())?;
         let (newest_rows, updates) = (rows.len(), history.updates.iter().rev());
-        let later = updates.take_while(|it| it.version() > version).flat_map(|it| it.changes());
+        let later = updates
+            .take_while(|it| it.version() > version)
+            .flat_map(|it| it.changes());
         rows.extend(later.map(|(row, copies)| (row.clone(), -copies)));
-        Some(if rows.len() > newest_rows { net(rows) } else { rows })
+        Some(if rows.len() > newest_rows {
+            net(rows)
+        } else {
+            rows
+        })
     }
 
     /// Whether it has failed, or outgrown [`Recording::MAX_BYTES`], or been ended.

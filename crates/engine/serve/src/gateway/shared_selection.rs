@@ -69,9 +69,18 @@ pub(super) struct SharedSelection {
 }
 
 impl SharedSelection {
-    pub fn new(id: WatchId, selection: Selection, audience: Audience, account: Option<&Account>) -> Self {
+    pub fn new(
+        id: WatchId,
+        selection: Selection,
+        audience: Audience,
+        account: Option<&Account>,
+    ) -> Self {
         let hidden_columns = usize::from(audience.alert.is_some());
-        Self::of_tracker(Tracker::standing(id, selection, hidden_columns), audience, account)
+        Self::of_tracker(
+            Tracker::standing(id, selection, hidden_columns),
+            audience,
+            account,
+        )
     }
 
     fn of_tracker(tracker: Tracker, audience: Audience, account: Option<&Account>) -> Self {
@@ -228,7 +237,12 @@ impl SharedSelection {
     }
 
     /// Publishes `version` if the tracker settles.
-    pub fn step(&mut self, version: u64, links: &mut Links, clock: &Arc<Clock>) -> Result<Progress, SqlError> {
+    pub fn step(
+        &mut self,
+        version: u64,
+        links: &mut Links,
+        clock: &Arc<Clock>,
+    ) -> Result<Progress, SqlError> {
         self.tracker.check_scope(links)?;
         self.receive_deferred();
         self.count_memory()?;
@@ -251,7 +265,10 @@ impl SharedSelection {
             // Every held row is in the result, so their changes are its changes.
             let held = &mut self.tracker.held;
             let rows = needs_rows.then(|| held.all_rows()).transpose()?;
-            (rows, held.changes.replace(Changes::new()).unwrap_or_default())
+            (
+                rows,
+                held.changes.replace(Changes::new()).unwrap_or_default(),
+            )
         };
         self.has_news = false;
         self.audience.publish(version, changes, rows, clock);

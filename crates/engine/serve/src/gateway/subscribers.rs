@@ -76,10 +76,7 @@ impl Subscriber {
             class: Class::default(),
             account: None,
         };
-        (
-            subscriber,
-Subscription::of(inbox),
-        )
+        (subscriber, Subscription::of(inbox))
     }
 
     /// What its reader asked for, if that is a selection.
@@ -183,7 +180,13 @@ impl Subscribers {
     }
 
     /// Publishes a version, given how it differs from the last, and its rows if they are awaited.
-    pub fn publish(&mut self, version: u64, changes: Changes, rows: Option<Changes>, quiet: Option<&Arc<Quiet>>) {
+    pub fn publish(
+        &mut self,
+        version: u64,
+        changes: Changes,
+        rows: Option<Changes>,
+        quiet: Option<&Arc<Quiet>>,
+    ) {
         self.drop_departed();
         let changes = SharedUpdate::new(version, Step::new(changes));
         let rows = rows.map(|rows| SharedUpdate::new(version, Step::new(rows)));

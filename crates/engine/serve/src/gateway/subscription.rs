@@ -29,7 +29,9 @@ impl Pace {
     pub fn new(every: Duration) -> Result<Self, SqlError> {
         let origin = Arc::default();
         let too_slow = || SqlError::new("22023", "a subscription's pace may be at most an hour");
-        (every <= Self::SLOWEST).then_some(Self { every, origin }).ok_or_else(too_slow)
+        (every <= Self::SLOWEST)
+            .then_some(Self { every, origin })
+            .ok_or_else(too_slow)
     }
 
     /// The time between updates.
@@ -157,5 +159,4 @@ impl Subscription {
         let update = unread.set_aside.take().map(|(update, _)| update);
         update.ok_or_else(|| unread.end.clone().unwrap_or_else(nothing))
     }
-
 }

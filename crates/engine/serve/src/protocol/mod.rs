@@ -45,7 +45,7 @@ use crate::protocol::packed_rows::PackedRows;
 use crate::protocol::parts::PartList;
 use crate::protocol::search::{Outcome, Search};
 use crate::ranking::rank::Rank;
-use crate::ranking::tally::Announcements;
+use crate::ranking::tally::{Announcements, Margin};
 
 /// A watch's number, unique among the open watches of one gateway.
 pub(crate) type WatchId = u32;
@@ -95,6 +95,10 @@ pub(crate) struct Following {
     pub begun: Vec<WatchId>,
     /// The keys of those groups, one after another.
     pub keys: Vec<Value>,
+    /// For each of them, the margin that it is given instead, if any. Its ceilings are announced afresh.
+    pub margins: Vec<Option<Margin>>,
+    /// Groups that lose their margins. This too comes before anything is begun.
+    pub margins_ended: Vec<(WatchId, u64)>,
 }
 
 /// How much of a scan one request asks for. A cell scans from its newest entry down, and stops early
@@ -128,8 +132,17 @@ pub(crate) enum WatchCommand {
     Close,
     /// Nothing that ranks later than this is of interest any more.
     Tighten(Arc<Rank>),
+    /// Take this later threshold and this depth, and report on every group that now matters.
+    Loosen(Arc<Rank>, usize),
     /// The gateway no longer holds this whole group's row.
     Release(Key),
+}
+
+impl WatchCommand {
+    /// Whether the watch must be shown every entry.
+    pub fn needs_scan(&self) -> bool {
+        matches!(self, Self::Open { .. } | Self::Loosen(..))
+    }
 }
 
 /// A cell's answer to one [`Request`].

@@ -35,7 +35,8 @@ impl PackedRows {
         let start = self.bytes.len();
         self.bytes.extend([0; HEAD_BYTES]);
         let lengths = [self.append(key), row.map_or(0, |row| self.append(row))];
-        self.bytes[start..][..HEAD_BYTES].copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
+        self.bytes[start..][..HEAD_BYTES]
+            .copy_from_slice(lengths.map(u32::to_le_bytes).as_flattened());
         self.len += 1;
     }
 
@@ -49,7 +50,8 @@ impl PackedRows {
     pub fn iter(&self) -> impl Iterator<Item = (&[u8], usize)> {
         let mut rest = &self.bytes[..];
         std::iter::from_fn(move || {
-            let mut length = || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
+            let mut length =
+                || Some(u32::from_le_bytes(rest.split_off(..4)?.try_into().ok()?) as usize);
             let (key, row) = (length()?, length()?);
             Some((rest.split_off(..key + row)?, key))
         })

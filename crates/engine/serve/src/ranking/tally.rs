@@ -24,8 +24,14 @@
 //! add up to `(1 - s)T`. Such a group is a *suspect*, and the gateway follows all its parts
 //! exactly.
 //!
-//! `T` never falls while a watch is open, and a cell's `T` is never above the gateway's once a
-//! tally has begun. So the floor that a cell used is never above the one that the gateway assumes.
+//! A cell's `T` is never above the gateway's once a tally has begun, and if `T` is lowered the cell
+//! looks at all its parts again. So the floor that a cell used is never above the one that the gateway assumes.
+//!
+//! # Crowds
+//!
+//! Very many groups may lie between `(1 - s)T` and `T`. Such a group can be given a *margin* of its own
+//! instead of being followed. It then has no floor, and each of its ceilings is that margin above its
+//! part. So it is a suspect only if its ceilings add up to `T` itself.
 
 use std::hash::BuildHasher;
 
@@ -53,6 +59,56 @@ const MAX_CEILING: f64 = 1e300;
 /// A new ceiling is this many times its part's score.
 fn headroom(precision: u8) -> f64 {
     1.0 + 2.0 / f64::from(precision)
+}
+
+/// A tally's threshold can be lowered to this share of the highest that it has been.
+const LOWEST_SHARE: f64 = 0.6;
+
+/// How far one group's ceilings are above its parts: by one part in two to the power of this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Margin(u8);
+
+impl Margin {
+    /// Well above [`SCORE_ERROR`].
+    const NARROWEST: f64 = 16.0;
+
+    /// One that takes a group at most half of the way to `threshold`, unless it is too near for any.
+    pub fn between(score: f64, threshold: f64) -> Option<Self> {
+        let power = (-((threshold / score - 1.0) / 2.0).log2()).ceil();
+        (score > 0.0 && power <= Self::NARROWEST).then_some(Self(power as u8))
+    }
+
+    pub fn is_much_wider_than(self, other: Self) -> bool {
+        self.0 + 1 < other.0
+    }
+
+    fn headroom(self) -> f64 {
+        1.0 + 0.5_f64.powi(self.0.into())
+    }
+}
+
+/// What the ceilings of a group must add up to for it to be a suspect.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Bar {
+    usual: f64,
+    /// For a group that has a margin.
+    pub strict: f64,
+}
+
+impl Bar {
+    pub const UNREACHABLE: Self = Self {
+        usual: f64::INFINITY,
+        strict: f64::INFINITY,
+    };
+
+    pub fn new(threshold: f64, precision: u8) -> Self {
+        let less =
+            |slack: f64| (threshold.max(0.0) * (1.0 - slack - 4.0 * SCORE_ERROR)).min(MAX_CEILING);
+        Self {
+            usual: less(1.0 / f64::from(precision)),
+            strict: less(0.0),
+        }
+    }
 }
 
 /// Changes to one cell's ceilings. A new watch may announce most of a view, so they travel as
@@ -103,41 +159,50 @@ impl Ceilings {
     }
 
     /// The highest score that a part can have without being announced.
-    fn covered(&self, id: u32, threshold: f64, span: usize) -> f64 {
-        self.floor(threshold, span).max(self.of(id))
+    fn covered(&self, part: TalliedPart<'_>, span: usize) -> f64 {
+        match part.margin {
+            Some(_) => self.of(part.id),
+            None => self.floor(part.threshold, span).max(self.of(part.id)),
+        }
     }
 
-    fn ceiling_for(&self, score: f64, threshold: f64) -> f64 {
-        let lowest = threshold / f64::from(self.precision) / LOWEST_CEILINGS;
-        (score * headroom(self.precision))
-            .max(lowest)
-            .min(MAX_CEILING)
+    fn ceiling_for(&self, part: TalliedPart<'_>) -> f64 {
+        let lowest = part.threshold / f64::from(self.precision) / LOWEST_CEILINGS;
+        let ceiling = match part.margin {
+            Some(margin) => part.score * margin.headroom(),
+            None => (part.score * headroom(self.precision)).max(lowest),
+        };
+        ceiling.min(MAX_CEILING)
     }
 
     /// Announces a higher ceiling, if a part's score has passed the floor and the one that it has.
     /// Returns the highest score that is [covered](Self::covered) afterwards.
     pub fn raise(&mut self, part: TalliedPart<'_>, span: usize, out: &mut Announcements) -> f64 {
-        let covered = self.covered(part.id, part.threshold, span);
+        let covered = self.covered(part, span);
         if part.score.min(MAX_CEILING) <= covered {
             return covered;
         }
         self.announce(part, out);
-        self.ceiling_for(part.score, part.threshold)
+        self.ceiling_for(part)
     }
 
     /// Announces a lower ceiling, if a part's score has fallen well below the one that it has.
     pub fn lower(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
-        if self.ceiling_for(part.score, part.threshold) * headroom(self.precision)
+        if self.ceiling_for(part)
+            * part
+                .margin
+                .map_or(headroom(self.precision), Margin::headroom)
             < self.of(part.id)
         {
-            self.forget_skip_bound(part.id);
             self.announce(part, out);
         }
     }
 
-    fn announce(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
-        let ceiling = self.ceiling_for(part.score, part.threshold);
-        self.by_id.insert(part.id, ceiling);
+    pub fn announce(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
+        let ceiling = self.ceiling_for(part);
+        if self.by_id.insert(part.id, ceiling) > Some(ceiling) {
+            self.forget_skip_bound(part.id);
+        }
         out.ceilings.push((part.id, ceiling));
         out.keys.extend_from_slice(part.key);
     }
@@ -168,6 +233,10 @@ impl Ceilings {
         }
     }
 
+    pub fn forget_skip_bounds(&mut self) {
+        self.skip_bounds.fill(0);
+    }
+
     fn forget_skip_bound(&mut self, id: u32) {
         if let Some(bound) = self.skip_bounds.get_mut(id as usize) {
             *bound = 0;
@@ -182,6 +251,8 @@ pub(crate) struct TalliedPart<'a> {
     pub key: &'a [Value],
     pub score: f64,
     pub threshold: f64,
+    /// That of its group, if it has one.
+    pub margin: Option<Margin>,
 }
 
 /// The ceilings of one group, or of all the groups that share a hash.
@@ -202,26 +273,43 @@ pub(crate) struct Tally {
     mixer: Mixer,
     /// Groups that were suspects when they last rose, and have not been taken yet.
     suspects: Set<Key>,
+    /// The groups that a lower threshold could make suspects, and how many of them were last kept.
+    near: Set<Key>,
+    near_when_pruned: usize,
+    /// Whether they are wanted.
+    can_fall: bool,
+    /// The highest strict bar that `near` has been judged by.
+    highest: f64,
+    pub margins: Map<Key, Margin>,
 }
 
 impl Tally {
-    /// The least sum of ceilings that makes a suspect.
-    pub fn bar(threshold: f64, precision: u8) -> f64 {
-        let bar = threshold.max(0.0) * (1.0 - 1.0 / f64::from(precision) - 4.0 * SCORE_ERROR);
-        bar.min(MAX_CEILING)
+    /// One whose threshold `can_fall` keeps the keys of more groups.
+    pub fn new(can_fall: bool) -> Self {
+        Self {
+            can_fall,
+            ..Self::default()
+        }
     }
 
     /// About how many groups would be suspects if this tally, which has `precision`, were begun
     /// again with a `coarser` one.
     pub fn suspects_at(&self, threshold: f64, precision: u8, coarser: u8) -> usize {
-        let bar = Self::bar(threshold, coarser) * headroom(precision) / headroom(coarser);
+        let bar = Bar::new(threshold, coarser).usual * headroom(precision) / headroom(coarser);
         self.sums.values().filter(|sum| sum.total >= bar).count()
     }
 
     /// Takes in a cell's announcements about groups that have `width` keys.
-    pub fn receive(&mut self, cell: CellIndex, news: Announcements, width: usize, bar: f64) {
+    pub fn receive(&mut self, cell: CellIndex, news: Announcements, width: usize, bar: Bar) {
         if news.len() == 0 || news.keys.len() != news.ceilings.len() * width {
             return;
+        }
+        self.highest = self.highest.max(bar.strict);
+        let near = bar.usual * LOWEST_SHARE * (1.0 - SCORE_ERROR);
+        if self.near.len() > 2 * self.near_when_pruned {
+            let total = |key| self.sums.get(&self.mixer.hash_one(key)).map(|it| it.total);
+            self.near.retain(|key| total(key.clone()) >= Some(near));
+            self.near_when_pruned = self.near.len();
         }
         let held = self.by_cell.entry(cell).or_default();
         for old in news.withdrawn.iter().filter_map(|id| held.remove(id)) {
@@ -238,7 +326,12 @@ impl Tally {
             }
             let sum = self.sums.entry(hash).or_default();
             (sum.total, sum.ceilings) = ((sum.total + ceiling).next_up(), sum.ceilings + 1);
-            if sum.total >= bar {
+            if sum.total >= near && self.can_fall {
+                self.near.get_or_insert_with(key, |key| key.into());
+            }
+            if sum.total >= bar.strict
+                || (sum.total >= bar.usual && !self.margins.contains_key(key))
+            {
                 self.suspects.get_or_insert_with(key, |key| key.into());
             }
         }
@@ -251,16 +344,31 @@ impl Tally {
         }
     }
 
-    fn total(&self, key: &[Value]) -> Option<f64> {
+    pub fn total(&self, key: &[Value]) -> Option<f64> {
         Some(self.sums.get(&self.mixer.hash_one(key))?.total)
     }
 
-    pub fn reaches(&self, key: &[Value], bar: f64) -> bool {
-        self.total(key).is_some_and(|total| total >= bar)
+    pub fn reaches(&self, key: &[Value], bar: Bar) -> bool {
+        self.total(key) >= Some(bar.strict)
+            || (self.needs_margin(key, bar) && !self.margins.contains_key(key))
+    }
+
+    /// Whether a group would be a suspect without a margin.
+    pub fn needs_margin(&self, key: &[Value], bar: Bar) -> bool {
+        self.total(key) >= Some(bar.usual)
+    }
+
+    pub fn can_lower_to(&self, bar: Bar) -> bool {
+        self.highest == 0.0 || (self.can_fall && bar.strict >= self.highest * LOWEST_SHARE)
+    }
+
+    /// Makes a suspect of each group that a [lower](Self::can_lower_to) bar may, until the next review.
+    pub fn lower(&mut self) {
+        self.suspects.extend(self.near.iter().cloned());
     }
 
     /// Drops the suspects that `bar` clears or that are followed already, and counts the rest.
-    pub fn review(&mut self, bar: f64, is_followed: impl Fn(&Key) -> bool) -> usize {
+    pub fn review(&mut self, bar: Bar, is_followed: impl Fn(&Key) -> bool) -> usize {
         let mut suspects = std::mem::take(&mut self.suspects);
         suspects.retain(|key| self.reaches(key, bar) && !is_followed(key));
         self.suspects = suspects;

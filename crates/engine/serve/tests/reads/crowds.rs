@@ -1,6 +1,10 @@
-//! Top-Ns whose threshold lies in a crowd of nearly equal groups, which all have to be followed.
+//! Top-Ns whose threshold lies in a crowd of nearly equal groups.
 
-use crate::costs::world;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use skewproof_query::Value;
+
+use crate::costs::{signed_world, world};
 use crate::world::{Reader, World, record, sorted};
 
 /// How many groups tie for the top at first, with `TOTAL` in two parts.
@@ -54,5 +58,62 @@ fn a_crowd_whose_parts_all_change_stays_exact() {
         world.insert("a", (0..CROWD * 2).map(part).collect());
         world.publish();
         assert_eq!(reader.read(), sorted(world.expected(&reader.sql)));
+    }
+}
+
+/// A top 10 above a crowd that is spread evenly over the 4% beneath it.
+fn spread_crowd(signed: &[&str]) -> (World, Reader) {
+    let mut world = signed_world(
+        |i| {
+            if i < CROWD * 2 {
+                TOTAL / 2 - i / 2 * 10
+            } else {
+                0
+            }
+        },
+        signed,
+    );
+    let reader = world.subscribe("SELECT * FROM v ORDER BY total DESC LIMIT 10");
+    world.publish();
+    (world, reader)
+}
+
+/// Adds to every group of the crowd, checks the version, and returns the bytes that cells sent for it.
+fn raise_crowd(world: &mut World, reader: &mut Reader, x: impl Fn(i64) -> i64) -> usize {
+    world.insert(
+        "a",
+        (0..CROWD).map(|k| record(k, 0, k * 2 % 15, x(k))).collect(),
+    );
+    world.grid.take_cost();
+    world.publish();
+    assert_eq!(reader.read(), sorted(world.expected(&reader.sql)));
+    world.grid.take_cost().response_bytes
+}
+
+#[test]
+fn a_crowd_that_rises_together_is_not_sent_at_every_version() {
+    let (mut world, mut reader) = spread_crowd(&[]);
+    let bytes = [(); 4].map(|()| raise_crowd(&mut world, &mut reader, |_| 20));
+    assert!(bytes[3] * 20 < bytes[0], "{bytes:?}");
+}
+
+#[test]
+fn no_member_of_a_crowd_passes_the_threshold_unseen() {
+    let (mut world, mut reader) = spread_crowd(&["a"]);
+    let dice = &mut StdRng::seed_from_u64(1);
+    for version in 0..24 {
+        // One group overtakes the leaders by a part that is new, and mostly under the usual floor.
+        let (k, t) = (dice.random_range(200..400), dice.random_range(0..16));
+        world.insert("a", vec![record(k, 1, t, k * 20 + 200)]);
+        if version % 6 == 5 {
+            let cell = dice.random_range(0..world.grid.identities.len());
+            world.grid.identities[cell] += 1000;
+        } else if version % 8 == 7 {
+            world.remove("a", |_, row| {
+                row[1] == Value::Int(1) || row[3] < Value::Int(1000)
+            });
+        }
+        let factor = dice.random_range(1..1000);
+        raise_crowd(&mut world, &mut reader, |k| k * factor % 97);
     }
 }

@@ -63,3 +63,20 @@ fn a_group_that_takes_over_a_freed_id_gets_a_ceiling_of_its_own() {
     world.insert("a", (0..15).map(|t| record(-1, 0, t, 400)).collect());
     assert_eq!(rows_scanned(&mut world, &mut readers), 0);
 }
+
+#[test]
+fn a_step_that_takes_all_the_spares_below_the_threshold_keeps_the_tally() {
+    let mut world = signed_world(|i| if i < 400 { 100_000 - i } else { 20_000 }, &["b"]);
+    let copies = Vec::from_iter((0..16 * 9).map(|t| record(t % 16, 0, 0, 0)[..3].to_vec()));
+    world.insert("b", copies);
+    let mut readers = top_tens(&mut world);
+    let opening = world.grid.take_cost().response_bytes;
+    world.remove("b", |position, _| position < 16);
+    world.publish();
+    let refilling = world.grid.take_cost();
+    assert!(
+        refilling.rows_visited > 0 && refilling.response_bytes * 10 < opening,
+        "{refilling:?}, {opening}"
+    );
+    rows_scanned(&mut world, &mut readers);
+}

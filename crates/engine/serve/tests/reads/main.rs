@@ -1,5 +1,6 @@
 //! Reads and subscriptions over in-process cells, checked against a naive model.
 
+mod alerts;
 mod costs;
 mod crowds;
 mod distinct;

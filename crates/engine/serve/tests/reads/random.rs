@@ -451,6 +451,13 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
             .map(|reader| reader.sql.clone());
         readers.push(world.subscribe(&again.unwrap_or_else(|| query(dice, &world.view))));
     }
+    // Now and then an alert gets a relative with another bound.
+    let constants = ["'0'", "'30'", "'2'", "'8'", "'1'", "'3'", "'0'"];
+    let sql = &readers[world.grid.version() as usize % readers.len()].sql;
+    let pair = constants.windows(2).find(|pair| sql.contains(pair[0]));
+    if let Some(pair) = pair.filter(|_| sql.contains(['<', '>']) && !sql.contains("LIMIT")) {
+        readers.push(world.subscribe(&sql.replace(pair[0], pair[1])));
+    }
 }
 
 fn any_view(dice: &mut StdRng, on_error: OnError, distinct_one_in: u32) -> String {

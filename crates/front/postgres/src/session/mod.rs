@@ -148,7 +148,8 @@ impl Session {
             Command::Subscribe(query, every) => {
                 self.require_no_changes("SUBSCRIBE")?;
                 let subscribing = Subscribing::begin(&self.client, &self.user, every).await?;
-                let (columns, subscription) = subscribing.to_query(&query, &self.settings.zone()).await?;
+                let (columns, subscription) =
+                    subscribing.to_query(&query, &self.settings.zone()).await?;
                 Outcome::Changes(columns, subscription)
             }
             Command::Explain(subject) => {

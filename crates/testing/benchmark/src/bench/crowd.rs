@@ -51,8 +51,18 @@ impl CrowdOptions {
         run: Range<u64>,
         random: &mut impl Rng,
     ) -> Result<Vec<Member>> {
-        let alerts = if self.is_paced() { self.subscribers / 5 * 4 } else { 0 };
-        let mut members = draw(self.subscribers - alerts, gateways, views, run.clone(), random)?;
+        let alerts = if self.is_paced() {
+            self.subscribers / 5 * 4
+        } else {
+            0
+        };
+        let mut members = draw(
+            self.subscribers - alerts,
+            gateways,
+            views,
+            run.clone(),
+            random,
+        )?;
         if alerts > 0 {
             members.extend(draw_alerts(alerts, gateways, views, run, random)?);
             members.shuffle(random);
@@ -126,14 +136,18 @@ fn draw_alerts(
     let lowest = [run.start, before_end(10), before_end(3)].map(|at| highest_reading(feed, at));
     let alert = |number: usize| {
         let (kind, shape) = (number % 3, shapes[number / 3 % shapes.len()]);
-        let lowest = lowest[kind].context("alerts are on readings of CPU use, which this feed does not have")?;
+        let lowest = lowest[kind]
+            .context("alerts are on readings of CPU use, which this feed does not have")?;
         let keys = shape.draw_keys(feed, random.random_range(run.clone()), random);
         let scope = match kind {
             0 => format!("machine_id = {} AND ", keys.first),
             1 => format!("job_id = {} AND ", keys.second),
             _ => String::new(),
         };
-        let (view, threshold) = (shape.view, lowest + THRESHOLD_SPREAD * random.random::<f64>());
+        let (view, threshold) = (
+            shape.view,
+            lowest + THRESHOLD_SPREAD * random.random::<f64>(),
+        );
         Ok(Member {
             view,
             sql: format!("SELECT * FROM {view} WHERE {scope}max_cpu > {threshold:.12}"),
@@ -146,8 +160,15 @@ fn draw_alerts(
 fn highest_reading(feed: &Feed, micros: u64) -> Option<f64> {
     let last = feed.streams().len() - 1;
     let due = |micros| feed.streams()[last].due(micros);
-    let records = feed.records(last, due(micros)..due(micros + SECOND).min(due(micros) + SAMPLED_READINGS));
-    arrow::compute::max(records.column_by_name("cpu")?.as_primitive_opt::<Float64Type>()?)
+    let records = feed.records(
+        last,
+        due(micros)..due(micros + SECOND).min(due(micros) + SAMPLED_READINGS),
+    );
+    arrow::compute::max(
+        records
+            .column_by_name("cpu")?
+            .as_primitive_opt::<Float64Type>()?,
+    )
 }
 
 #[cfg(test)]

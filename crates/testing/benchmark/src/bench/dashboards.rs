@@ -16,8 +16,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
 use super::crowd::CrowdOptions;
-use super::paced;
 use super::digest::Digest;
+use super::paced;
 use super::questions::{Kind, Question};
 use super::sample::ShownKeys;
 use super::staleness::histogram;
@@ -125,7 +125,8 @@ impl Dashboards {
         let (gateways, run) = (trial.cluster.sql.len(), trial.warm_up..trial.micros);
         let views = (&*trial.feed, &trial.shapes[..]);
         let members = crowd.draw(gateways, views, run, &mut random)?;
-        let (at_pace, plain): (Vec<_>, Vec<_>) = members.into_iter().partition(|_| crowd.is_paced());
+        let (at_pace, plain): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|_| crowd.is_paced());
         for member in plain {
             let (view, kind, gateway) = (member.view, member.kind(), Some(member.gateway));
             open(view, kind, Box::new(move |_| member.sql.clone()), gateway);
@@ -134,7 +135,12 @@ impl Dashboards {
         for members in paced::connections(at_pace) {
             let reached = Arc::<AtomicU64>::default();
             progress.push(reached.clone());
-            paced.spawn(paced::subscribe(trial.clone(), members, cue.subscribe(), reached));
+            paced.spawn(paced::subscribe(
+                trial.clone(),
+                members,
+                cue.subscribe(),
+                reached,
+            ));
         }
         Ok(Self {
             cue,

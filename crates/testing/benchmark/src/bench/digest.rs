@@ -23,7 +23,11 @@ impl Digest {
     }
 
     /// The same, given its fields.
-    pub fn add_fields<'a>(&mut self, row: impl Iterator<Item = &'a str>, copies: i64) -> Result<()> {
+    pub fn add_fields<'a>(
+        &mut self,
+        row: impl Iterator<Item = &'a str>,
+        copies: i64,
+    ) -> Result<()> {
         let field = |text: &str| match text.parse() {
             Ok(integer) => Ok(integer_bits(integer)),
             Err(_) if text == "\\N" => Ok(NULL),

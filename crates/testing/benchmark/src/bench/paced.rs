@@ -57,7 +57,8 @@ pub async fn subscribe(
             }
         };
         let stays = members[0].kind() == Kind::StayingCrowd;
-        let is_outdated = |next: &Cue| next.closed || (next.reconnections != cue.reconnections && !stays);
+        let is_outdated =
+            |next: &Cue| next.closed || (next.reconnections != cue.reconnections && !stays);
         let is_abandoned = tokio::select! {
             () = read => false,
             waited = async { cues.wait_for(is_outdated).await.map(drop) } => waited.is_err(),
@@ -68,18 +69,32 @@ pub async fn subscribe(
     }
 }
 
-async fn follow(trial: &Trial, members: &[Member], notes: &mut [Notes], progress: &AtomicU64) -> Result<Infallible> {
+async fn follow(
+    trial: &Trial,
+    members: &[Member],
+    notes: &mut [Notes],
+    progress: &AtomicU64,
+) -> Result<Infallible> {
     let queries = Vec::from_iter(members.iter().map(|it| &it.sql));
     let body = json!({"queries": queries, "every_ms": PACE_MS}).to_string();
-    let mut events = (trial.cluster.post(members[0].gateway, "/v1/subscribe", body)).await?;
+    let mut events = (trial
+        .cluster
+        .post(members[0].gateway, "/v1/subscribe", body))
+    .await?;
     let (mut digests, mut unread) = (vec![Digest::default(); notes.len()], Vec::new());
     while let Some(chunk) = events.next_chunk().await? {
         unread.extend_from_slice(&chunk);
-        let whole = unread.iter().rposition(|it| *it == b'\n').map_or(0, |at| at + 1);
+        let whole = unread
+            .iter()
+            .rposition(|it| *it == b'\n')
+            .map_or(0, |at| at + 1);
         let (at_ms, mut rows) = (trial.now_ms(), 0);
-        for event in (str::from_utf8(&unread[..whole])?.lines()).filter_map(|it| it.strip_prefix("data: ")) {
+        for event in
+            (str::from_utf8(&unread[..whole])?.lines()).filter_map(|it| it.strip_prefix("data: "))
+        {
             let (query, version, diff, row) = parse(event).with_context(|| event.to_owned())?;
-            let (notes, digest) = (notes.get_mut(query).zip(digests.get_mut(query))).context("there is no such query")?;
+            let (notes, digest) = (notes.get_mut(query).zip(digests.get_mut(query)))
+                .context("there is no such query")?;
             if diff == 0 {
                 notes.receipts.push(Receipt {
                     version,
@@ -94,7 +109,9 @@ async fn follow(trial: &Trial, members: &[Member], notes: &mut [Notes], progress
         }
         unread.drain(..whole);
         trial.rows_delivered.fetch_add(rows, Relaxed);
-        let reached = notes.iter().map(|it| it.receipts.last().map_or(0, |it| it.version + 1));
+        let reached = notes
+            .iter()
+            .map(|it| it.receipts.last().map_or(0, |it| it.version + 1));
         progress.store(reached.min().unwrap_or(0), Relaxed);
     }
     bail!("the subscriptions ended")
@@ -103,9 +120,17 @@ async fn follow(trial: &Trial, members: &[Member], notes: &mut [Notes], progress
 /// An event's query, version and diff, and its row's values as COPY would write them. They are all
 /// numbers, so no value has a comma or a colon.
 fn parse(event: &str) -> Option<(usize, u64, i64, impl Iterator<Item = &str>)> {
-    let members = event.strip_prefix(r#"{"query":"#)?.trim_end_matches('}').split(',');
+    let members = event
+        .strip_prefix(r#"{"query":"#)?
+        .trim_end_matches('}')
+        .split(',');
     let mut values = members.filter_map(|member| member.rsplit(':').next());
     let (query, version, diff) = (values.next()?, values.next()?, values.next()?);
     let row = values.map(|value| if value == "null" { "\\N" } else { value });
-    Some((query.parse().ok()?, version.parse().ok()?, diff.parse().ok()?, row))
+    Some((
+        query.parse().ok()?,
+        version.parse().ok()?,
+        diff.parse().ok()?,
+        row,
+    ))
 }

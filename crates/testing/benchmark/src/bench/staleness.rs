@@ -259,10 +259,15 @@ fn tally<'a>(
         let time = |at: usize| receipts.get(at).map(|receipt| receipt.at_ms);
         *moments.entry(time(0)).or_default() += 1;
         for (at, receipt) in receipts.iter().enumerate() {
-            *moves.entry((receipt.version, receipt.at_ms, time(at + 1))).or_default() += 1;
+            *moves
+                .entry((receipt.version, receipt.at_ms, time(at + 1)))
+                .or_default() += 1;
         }
     }
-    let mut moves = moves.into_iter().filter(|((_, from, to), _)| Some(*from) != *to).peekable();
+    let mut moves = moves
+        .into_iter()
+        .filter(|((_, from, to), _)| Some(*from) != *to)
+        .peekable();
     for arrival in arrivals {
         while let Some(((_, from, to), count)) = moves.next_if(|(it, _)| it.0 < arrival.version) {
             *moments.entry(to).or_default() += count;

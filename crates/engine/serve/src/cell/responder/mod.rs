@@ -207,7 +207,7 @@ impl Responder {
             return Ok(Progress::Aggregating(Box::new(aggregator), answer.into()));
         }
         let mut task = Task::new(request.page, request.chain.is_some(), answer);
-        task.is_filter_outdated = self.apply_commands(local, request.commands, &mut task.new)?;
+        task.is_filter_outdated = self.apply_commands(local, request.commands, &mut task)?;
         for following in &request.following {
             self.follow(local, following, &mut task.wanted)?;
         }
@@ -228,7 +228,7 @@ impl Responder {
         &mut self,
         local: Local<'_>,
         commands: Vec<(WatchId, WatchCommand)>,
-        new: &mut BTreeMap<WatchId, Watch>,
+        Task { new, loosened, .. }: &mut Task,
     ) -> Result<bool, Refusal> {
         let (seed, mut closed) = (&local.view.seed, BTreeSet::new());
         for (id, command) in commands {
@@ -251,6 +251,12 @@ impl Responder {
                     new.insert(id, Watch::new(id, search, depth, threshold, cells));
                 }
                 WatchCommand::Close => {}
+                WatchCommand::Loosen(threshold, depth) => {
+                    if let Some(watch) = find_watch(&mut self.watches, id) {
+                        watch.loosen(Arc::unwrap_or_clone(threshold), depth);
+                        loosened.push(id);
+                    }
+                }
                 WatchCommand::Release(key) => drop(self.followed.remove_whole(id, &key, seed)),
                 WatchCommand::Tighten(threshold) => {
                     if let Some(watch) = find_watch(&mut self.watches, id) {
@@ -267,21 +273,30 @@ impl Responder {
     fn follow(
         &mut self,
         local: Local<'_>,
-        Following { ended, begun, keys }: &Following,
+        Following {
+            ended,
+            begun,
+            keys,
+            margins,
+            margins_ended,
+        }: &Following,
         wanted: &mut BTreeMap<WatchId, Set<Key>>,
     ) -> Result<(), Refusal> {
         let width = local.view.group_keys;
-        if keys.len() != begun.len() * width {
+        if keys.len() != begun.len() * width || margins.len() != begun.len() {
             return Err(Refusal::Unsuitable);
         }
         for &(id, hash) in ended {
             self.followed.remove_spanning(id, hash);
         }
+        for &(id, hash) in margins_ended {
+            self.followed.remove_margin(id, hash);
+        }
         let keys = Vec::from_iter((0..begun.len()).map(|at| &keys[at * width..][..width]));
-        for ((&id, &key), may_be_here) in begun.iter().zip(&keys).zip(local.reading.may_have(&keys))
-        {
+        let found = keys.iter().zip(local.reading.may_have(&keys));
+        for ((&id, &margin), (&key, may_be_here)) in begun.iter().zip(margins).zip(found) {
             self.followed
-                .add_spanning(id, hash_key(key, &local.view.seed));
+                .add_spanning(id, hash_key(key, &local.view.seed), margin);
             if may_be_here {
                 wanted.entry(id).or_default().insert(key.into());
             }

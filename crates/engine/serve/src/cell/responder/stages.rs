@@ -18,6 +18,7 @@ use crate::cell::gathering::Gathering;
 use crate::cell::local::Local;
 use crate::cell::share::{NO_ID, Share};
 use crate::cell::watch::Watch;
+use crate::protocol::key_hash::hash_key;
 use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
 use crate::ranking::{ChangeFilter, Offers};
 use crate::{Key, Set};
@@ -37,6 +38,8 @@ pub(super) struct Task {
     pub since: u64,
     /// The watches that this request opens, and that are in no directory yet.
     pub new: BTreeMap<WatchId, Watch>,
+    /// Those that it loosens. They join the new ones once they have been shown the changes.
+    pub loosened: Vec<WatchId>,
     pub is_filter_outdated: bool,
     /// The newly followed groups that this cell may have parts of.
     pub wanted: BTreeMap<WatchId, Set<Key>>,
@@ -80,6 +83,7 @@ impl Task {
             is_standing,
             since: 0,
             new: BTreeMap::new(),
+            loosened: Vec::new(),
             is_filter_outdated: false,
             wanted: BTreeMap::new(),
             dirty: Vec::new(),
@@ -193,6 +197,10 @@ impl Responder {
     }
 
     fn start_new_watch(&mut self, local: Local<'_>, task: &mut Task, rows: &mut usize) -> Stage {
+        for id in task.loosened.drain(..) {
+            let watch = (self.watches.iter_mut()).find_map(|all| all.remove(id, &local.view.seed));
+            task.new.extend(watch.map(|watch| (id, watch)));
+        }
         if std::mem::take(&mut task.is_filter_outdated) {
             self.update_filter(local, &task.new);
         }
@@ -214,6 +222,7 @@ impl Responder {
             return Stage::NextNewWatch;
         };
         (task.rows_by_index, *rows) = (task.rows_by_index + visited, visited);
+        watch.note_scanning(false, &mut task.dirty);
         debug_assert!(find_watch(&mut self.watches, id).is_none());
         let mut alone = Directory::default();
         alone.add(watch, &local.view.seed);
@@ -323,6 +332,19 @@ impl Responder {
                 report.parts.push(&key, share.group);
                 continue;
             };
+            let hash = hash_key(&key, &local.view.seed);
+            if let Some(margin) = self.followed.margin(watch.id, hash)
+                && !self.followed.may_have_for(watch.id, hash)
+            {
+                watch.announce(
+                    local,
+                    (id, &key),
+                    &share.group,
+                    margin,
+                    &mut report.ceilings,
+                );
+                continue;
+            }
             watch.lower_ceiling(local, id, &key, &share.group, &mut report.ceilings);
             share.forget_sending();
             if self.room.admit(&share) {

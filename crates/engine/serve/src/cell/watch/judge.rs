@@ -9,7 +9,7 @@ use crate::cell::followed::Followed;
 use crate::cell::local::{GroupHandle, Local};
 use crate::protocol::search::{Found, Outcome, Parts};
 use crate::ranking::rank::{Place, Rank, is_within};
-use crate::ranking::tally::{Announcements, TalliedPart};
+use crate::ranking::tally::{Announcements, Margin, TalliedPart};
 use crate::ranking::{Reminders, Scores};
 
 /// A group that is within the threshold, and will be reported unless enough better ones are found.
@@ -29,24 +29,39 @@ impl Watch {
         key: &[Value],
         handle: &GroupHandle<'_>,
         scores: Scores,
+        margin: Option<Margin>,
     ) -> Option<Reminders> {
         if self.ceilings.is_none() || scores.now <= 0.0 || scores.now == f64::INFINITY {
             return None;
         }
         let span = Some(self.span(local, handle)).filter(|span| *span > 1)?;
-        let (part, reported) = (self.tallied(handle.id, key, scores.now), self.reported());
-        let covered = (self.ceilings.as_mut()?).raise(part, span, &mut self.report.ceilings);
+        let (part, reported) = (
+            self.tallied(handle.id, key, scores.now, margin),
+            self.reported(),
+        );
+        let ceilings = self.ceilings.as_mut()?;
+        if margin.is_some() {
+            ceilings.lower(part, &mut self.report.ceilings);
+        }
+        let covered = ceilings.raise(part, span, &mut self.report.ceilings);
         self.is_dirty |= self.reported() > reported;
         let scorer = self.scorer(local);
         Some(scorer.map_or(Reminders::ALL, |it| it.reminders(scores, covered)))
     }
 
-    fn tallied<'a>(&self, id: u32, key: &'a [Value], score: f64) -> TalliedPart<'a> {
+    fn tallied<'a>(
+        &self,
+        id: u32,
+        key: &'a [Value],
+        score: f64,
+        margin: Option<Margin>,
+    ) -> TalliedPart<'a> {
         TalliedPart {
             id,
             key,
             score,
             threshold: self.least_score,
+            margin,
         }
     }
 
@@ -65,10 +80,28 @@ impl Watch {
         }
     }
 
+    /// Announces the ceiling of a part whose group has just been given a margin.
+    pub fn announce(
+        &mut self,
+        local: Local<'_>,
+        (id, key): (u32, &[Value]),
+        part: &Group,
+        margin: Margin,
+        out: &mut Announcements,
+    ) {
+        let score = (self.search).tallied_score(&self.search.rank_part(local.view, key, part));
+        let part = score.map(|score| self.tallied(id, key, score, Some(margin)));
+        match (part, &mut self.ceilings) {
+            (Some(part), Some(ceilings)) => ceilings.announce(part, out),
+            (None, Some(ceilings)) => ceilings.withdraw(id, out),
+            (_, None) => {}
+        }
+    }
+
     fn lower_to_rank(&mut self, id: u32, key: &[Value], rank: &Rank, out: &mut Announcements) {
         let score = self.search.tallied_score(rank);
         match (
-            score.map(|score| self.tallied(id, key, score)),
+            score.map(|score| self.tallied(id, key, score, None)),
             &mut self.ceilings,
         ) {
             (Some(part), Some(ceilings)) => ceilings.lower(part, out),
@@ -97,14 +130,21 @@ impl Watch {
                 let is_followed = followed.may_have_for(self.id, handle.hash);
                 if !group.is_empty() {
                     let rank = self.search.rank_part(local.view, key, group);
-                    self.judge_part(key.into(), handle.id, rank, span, is_followed);
+                    let margin = followed.margin(self.id, handle.hash);
+                    self.judge_part(key.into(), handle.id, rank, span, is_followed, margin);
                 }
                 is_followed
             }
         }
     }
 
-    fn judge_whole(&mut self, local: Local<'_>, key: &[Value], group: &Group, followed: &mut Followed) {
+    fn judge_whole(
+        &mut self,
+        local: Local<'_>,
+        key: &[Value],
+        group: &Group,
+        followed: &mut Followed,
+    ) {
         let outcome = self.search.finish(local.view, key, group);
         let is_gone = || group.partial.count == 0 || self.search.skips(local.view, key, group);
         match outcome {
@@ -135,20 +175,32 @@ impl Watch {
     fn send_whole(&mut self, key: &[Value], outcome: Outcome) {
         match &outcome {
             Ok(None) if self.search.packs_rows => self.report.packed.push(key, None),
-            Ok(Some(row)) if self.search.packs_rows && let Ok(copies) = row.copies.try_into() => {
+            Ok(Some(row))
+                if self.search.packs_rows
+                    && let Ok(copies) = row.copies.try_into() =>
+            {
                 self.report.packed.push(key, Some((copies, &row.values)));
             }
             _ => self.report.rows.push((key.into(), outcome)),
         }
     }
 
-    fn judge_part(&mut self, key: Key, id: u32, rank: Rank, span: usize, is_followed: bool) {
+    fn judge_part(
+        &mut self,
+        key: Key,
+        id: u32,
+        rank: Rank,
+        span: usize,
+        is_followed: bool,
+        margin: Option<Margin>,
+    ) {
         if is_followed {
             let mut out = std::mem::take(&mut self.report.ceilings);
             self.lower_to_rank(id, &key, &rank, &mut out);
             self.report.ceilings = out;
         }
-        let part = (self.search.tallied_score(&rank)).map(|score| self.tallied(id, &key, score));
+        let part =
+            (self.search.tallied_score(&rank)).map(|score| self.tallied(id, &key, score, margin));
         if let Some((ceilings, part)) = self.ceilings.as_mut().zip(part) {
             ceilings.raise(part, span, &mut self.report.ceilings);
         } else if !is_followed {

@@ -11,7 +11,7 @@
 //!
 //! A new watch establishes this by looking at every entry, and keeps it by looking at every change
 //! that could matter (see `ranking::pass`). An entry that was passed over need not be looked at
-//! again until it changes, because the threshold only ever tightens. If a report would have more
+//! again until it changes, or until the threshold is loosened. If a report would have more
 //! candidates than the gateway asked for, the watch keeps the best, tightens its own threshold to
 //! the last of them, and says so in the report.
 
@@ -137,6 +137,15 @@ impl Watch {
         }
     }
 
+    /// It must then be shown every entry again.
+    pub fn loosen(&mut self, threshold: Rank, depth: usize) {
+        (self.threshold, self.depth) = (None, depth.max(1));
+        self.tighten(threshold);
+        self.ceilings
+            .iter_mut()
+            .for_each(Ceilings::forget_skip_bounds);
+    }
+
     /// The scorer, if an entry's score says anything about whether its group matters.
     #[inline]
     fn scorer(&mut self, local: &Local<'_>) -> Option<&Scorer> {
@@ -174,18 +183,22 @@ impl Watch {
         let (score, drifted, ceiling) = (scores.now, scores.drifted, scores.ceiling);
         let is_outranked =
             || self.is_outranked(local, handle, entry.row(0), |index| key[index].clone());
-        if !((is_followed || (self.is_news(local, handle, ceiling) && !is_outranked()))
+        let margin = followed.margin(self.id, handle.hash);
+        let is_minded = is_followed || margin.is_some();
+        if !((is_minded || (self.is_news(local, handle, ceiling) && !is_outranked()))
             && self.concerns(key))
         {
             return Reminders::NONE;
         }
-        if !is_followed && let Some(reminders) = self.judge_by_score(local, key, handle, scores) {
+        if !is_followed
+            && let Some(reminders) = self.judge_by_score(local, key, handle, scores, margin)
+        {
             return reminders;
         }
         let is_close = drifted == ceiling || self.is_news(local, handle, drifted);
         if local.has_distinct() {
             self.touch(key, entry.id());
-        } else if is_followed || score == ceiling || self.is_news(local, handle, score) {
+        } else if is_minded || score == ceiling || self.is_news(local, handle, score) {
             self.is_dirty = true;
             let group = Group::new(&[], entry.partial());
             if self.judge(*local, key, handle, &group, followed) {
@@ -195,7 +208,7 @@ impl Watch {
         if self.wants_everything(*local) {
             return Reminders::NONE;
         }
-        match is_followed || is_close {
+        match is_minded || is_close {
             true => Reminders::ALL,
             false => Reminders::SIDES,
         }

@@ -15,6 +15,7 @@ use self::rounds::Ahead;
 pub(crate) use self::rounds::{Receiver, RoundError};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::{Following, WatchCommand, WatchId};
+use crate::ranking::tally::Margin;
 use crate::{Cells, Map};
 
 #[derive(Debug, Default)]
@@ -47,8 +48,7 @@ impl Link {
     }
 
     fn may_scan(&self) -> bool {
-        let opens = |(_, command): &(_, WatchCommand)| matches!(command, WatchCommand::Open { .. });
-        self.rest.is_some() || self.commands.iter().any(opens)
+        self.rest.is_some() || self.commands.iter().any(|(_, it)| it.needs_scan())
     }
 
     fn to(peer: u64) -> Self {
@@ -99,7 +99,7 @@ impl Links {
     pub fn new(view: &View, cells: &impl Cells, on_error: OnError, is_standing: bool) -> Self {
         Self {
             seed: view.seed,
-            plan: Arc::new(cells.plan().clone()),
+            plan: cells.shared_plan(),
             links: (0..cells.plan().cells())
                 .map(|cell| Link::to(cells.identity(cell)))
                 .collect(),
@@ -155,13 +155,14 @@ impl Links {
     /// Whether these are the very cells and plan that the links lead to.
     pub fn lead_to(&self, cells: &impl Cells) -> bool {
         let mut links = self.links.iter().enumerate();
-        *self.plan == *cells.plan() && links.all(|(cell, link)| link.leads_to(cells.identity(cell)))
+        self.plan == cells.shared_plan()
+            && links.all(|(cell, link)| link.leads_to(cells.identity(cell)))
     }
 
     /// Whether some links are broken, and all the others can be asked about these cells' version.
     pub fn lack_some_of(&self, cells: &impl Cells) -> bool {
         let mut links = self.links.iter().enumerate();
-        (*self.plan == *cells.plan() && self.on_error == cells.on_error())
+        (self.plan == cells.shared_plan() && self.on_error == cells.on_error())
             && cells.version() >= self.asked_through
             && self.links.iter().any(|link| link.broken.is_some())
             && links.all(|(cell, link)| link.broken.is_some() || link.peer == cells.identity(cell))
@@ -186,7 +187,7 @@ impl Links {
             link.has_old_plan = link.has_plan;
         }
         self.failed_records = cell_of_failed_records(view, cells.plan(), self.on_error);
-        let old_plan = std::mem::replace(&mut self.plan, Arc::new(cells.plan().clone()));
+        let old_plan = std::mem::replace(&mut self.plan, cells.shared_plan());
         Some(Replacement {
             disturbed: old_plan.disturbed_by(&self.plan),
             old_plan,
@@ -196,7 +197,7 @@ impl Links {
 
     /// Queues a command. Each `Open` must be matched by a `Close`, also before opening again.
     pub fn send(&mut self, cells: &[CellIndex], watch: WatchId, command: &WatchCommand) {
-        let is_urgent = matches!(command, WatchCommand::Open { .. });
+        let is_urgent = command.needs_scan();
         if !is_urgent && !self.is_standing {
             return;
         }
@@ -215,10 +216,17 @@ impl Links {
         }
     }
 
-    /// Asks for a spanning group's parts, now and whenever they change.
-    pub fn follow(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+    /// Asks for a spanning group's parts, now and whenever they change, or gives it a margin.
+    pub fn follow(
+        &mut self,
+        cells: Vec<CellIndex>,
+        watch: WatchId,
+        key: &[Value],
+        margin: Option<Margin>,
+    ) {
         let following = self.following.entry(cells).or_default();
         following.begun.push(watch);
+        following.margins.push(margin);
         following.keys.extend_from_slice(key);
     }
 
@@ -230,13 +238,23 @@ impl Links {
         }
     }
 
-    fn share_following(&mut self) {
+    /// Takes a group's margin away.
+    pub fn end_margin(&mut self, cells: Vec<CellIndex>, watch: WatchId, key: &[Value]) {
+        let following = self.following.entry(cells).or_default();
+        following
+            .margins_ended
+            .push((watch, hash_key(key, &self.seed)));
+    }
+
+    /// Hands the lists to the links, so that whatever is queued later takes effect after them.
+    pub fn share_following(&mut self) {
         for (cells, following) in self.following.drain() {
             let digest = self.seed.mixer().hash_one(&following);
+            let is_urgent = following.margins.contains(&None);
             let following = Arc::new(following);
             for cell in cells {
                 let link = &mut self.links[cell];
-                link.is_urgent |= !following.begun.is_empty();
+                link.is_urgent |= is_urgent;
                 link.following.push(following.clone());
                 link.following_digest = self.seed.mixer().hash_one((link.following_digest, digest));
             }

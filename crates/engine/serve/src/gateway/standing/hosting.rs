@@ -19,7 +19,12 @@ const MAX_HOSTED_GROUPS: usize = 4 << 10;
 
 impl Standing {
     /// Has an alert ride on the tightest host that will do, unless it is to be tried as one itself.
-    pub(super) fn admit_alert(&mut self, family: Arc<Family>, subscriber: Subscriber, is_tried: bool) {
+    pub(super) fn admit_alert(
+        &mut self,
+        family: Arc<Family>,
+        subscriber: Subscriber,
+        is_tried: bool,
+    ) {
         let Some(bound) = subscriber.bound.clone() else {
             return;
         };
@@ -76,8 +81,13 @@ impl Standing {
         let mut reviewed = Set::default();
         for id in std::mem::take(&mut self.unreviewed) {
             let alert = (self.selections.get(&id)).and_then(|it| it.audience.alert.as_ref());
-            let members = (alert.filter(|_| !reviewed.contains(&id))).and_then(|it| self.families.get(&it.0));
-            let members = Vec::from_iter(members.into_iter().flat_map(|it| it.values().rev().copied()));
+            let members =
+                (alert.filter(|_| !reviewed.contains(&id))).and_then(|it| self.families.get(&it.0));
+            let members = Vec::from_iter(
+                members
+                    .into_iter()
+                    .flat_map(|it| it.values().rev().copied()),
+            );
             let (mut small, mut untried) = (None, None);
             for &id in &members {
                 let Some(member) = self.selections.get_mut(&id) else {
@@ -90,7 +100,9 @@ impl Standing {
                         readers.for_each(|it| self.join(host, it));
                         self.activate(id);
                     }
-                    (Hosting::Small, None) if member.is_open && !member.has_news => small = Some(id),
+                    (Hosting::Small, None) if member.is_open && !member.has_news => {
+                        small = Some(id)
+                    }
                     (Hosting::Untried, None) => untried = untried.or(Some(id)),
                     (_, None) => {}
                 }

@@ -29,7 +29,9 @@ impl Standing {
             (None, Some(&id)) => self.join(id, subscriber),
             (None, None) => {
                 let (id, account) = (self.unused_id(), subscriber.account.as_ref());
-                self.insert(SharedSelection::new(id, selection, Audience::default(), account).into());
+                self.insert(
+                    SharedSelection::new(id, selection, Audience::default(), account).into(),
+                );
                 self.join(id, subscriber);
             }
         }
@@ -123,7 +125,11 @@ impl Standing {
         id
     }
 
-    pub(super) fn remove(&mut self, id: WatchId, links: Option<&mut Links>) -> Option<Box<SharedSelection>> {
+    pub(super) fn remove(
+        &mut self,
+        id: WatchId,
+        links: Option<&mut Links>,
+    ) -> Option<Box<SharedSelection>> {
         let mut shared = self.selections.remove(&id)?;
         shared.halt();
         self.active.remove(&id);

@@ -106,14 +106,18 @@ impl Standing {
     }
 
     fn activate_all(&mut self) {
-        self.selections.values_mut().for_each(|it| it.is_active = true);
+        self.selections
+            .values_mut()
+            .for_each(|it| it.is_active = true);
         self.active = self.selections.keys().copied().collect();
     }
 
     /// Those of the active selections that are wanted.
     fn ids_of(&self, is_wanted: impl Fn(&SharedSelection) -> bool) -> Vec<WatchId> {
         let active = self.active.iter().copied();
-        active.filter(|id| is_wanted(&self.selections[id])).collect()
+        active
+            .filter(|id| is_wanted(&self.selections[id]))
+            .collect()
     }
 
     /// Lets those rest that can, and looks in on some of those that do.
@@ -266,7 +270,8 @@ impl Standing {
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), RoundError> {
         let (version, started) = (cells.version(), cells.clock());
         let mut scan_deadline = None;
-        let may_overlap = self.class != Class::Paced && self.ids_of(SharedSelection::is_behind).is_empty();
+        let may_overlap =
+            self.class != Class::Paced && self.ids_of(SharedSelection::is_behind).is_empty();
         self.hand_over(Some(links));
         self.review_families();
         self.sweep();
@@ -281,7 +286,10 @@ impl Standing {
             (open.into_iter()).partition(|id| self.selections[id].can_be_put_off());
         let mut waiting = self.step(&mut unsettled, version, links);
         for id in unsettled.iter().chain(&put_off).chain(&closed) {
-            self.selections.get_mut(id).into_iter().for_each(|it| it.halt());
+            self.selections
+                .get_mut(id)
+                .into_iter()
+                .for_each(|it| it.halt());
         }
         self.clock.tick(version);
         loop {
@@ -355,7 +363,8 @@ impl Standing {
                 }
                 Err(error) => {
                     self.evict_riders(*id);
-                    (self.remove(*id, Some(links)).iter_mut()).for_each(|it| it.audience.close(&error));
+                    (self.remove(*id, Some(links)).iter_mut())
+                        .for_each(|it| it.audience.close(&error));
                     false
                 }
             }
@@ -370,8 +379,8 @@ impl Standing {
         let (mut unused, mut coming, listed) = (Vec::new(), 0, links.most_listed_values());
         for &id in &self.active {
             let Some(shared) = self.selections.get_mut(&id) else {
- continue;
- };
+                continue;
+            };
             if self.view.group_keys == 0 && shared.is_new() {
                 if coming >= OPENING_VALUES {
                     continue;

@@ -10,11 +10,14 @@ use crate::gateway::links::Links;
 use crate::protocol::WatchCommand;
 use crate::protocol::search::{Parts, cells_meeting};
 use crate::ranking::rank::{self, Rank, is_within};
-use crate::ranking::tally::{COARSEST, FINEST, Tally};
+use crate::ranking::tally::{Bar, COARSEST, FINEST};
 
 /// If there are more suspects than this, plus a few for each row wanted, the tally's precision is
 /// raised.
 const SPARE_SUSPECTS: usize = 512;
+
+/// So many groups with margins count as one suspect.
+const MARGINS_PER_SUSPECT: usize = 16;
 
 /// The factor by which it is raised.
 const PRECISION_STEP: u8 = 4;
@@ -30,14 +33,16 @@ const SPARE_BEFORE_EVICTION: usize = 16;
 const FOLLOWS_PER_PART: usize = 4;
 
 impl Tracker {
-    /// The least sum of ceilings that makes a suspect.
-    pub(super) fn bar(&self) -> f64 {
+    pub(super) fn bar(&self) -> Bar {
+        self.bar_at(self.threshold.as_ref())
+    }
+
+    pub(super) fn bar_at(&self, threshold: Option<&Rank>) -> Bar {
         match (self.search.parts, self.search.ranking()) {
-            (Parts::Tallied { precision }, Some(ranking)) => Tally::bar(
-                rank::least_score(&ranking, self.threshold.as_ref()),
-                precision,
-            ),
-            _ => f64::INFINITY,
+            (Parts::Tallied { precision }, Some(ranking)) => {
+                Bar::new(rank::least_score(&ranking, threshold), precision)
+            }
+            _ => Bar::UNREACHABLE,
         }
     }
 
@@ -88,7 +93,9 @@ impl Tracker {
         let excess = load.saturating_sub(self.depth.saturating_mul(4));
         let parts = match self.search.parts {
             Parts::Tallied { precision }
-                if precision < FINEST && excess > SPARE_SUSPECTS && !self.is_seeding =>
+                if precision < FINEST
+                    && excess + self.tally.margins.len() / MARGINS_PER_SUSPECT > SPARE_SUSPECTS
+                    && !self.is_seeding =>
             {
                 Parts::Tallied {
                     precision: precision * PRECISION_STEP,
@@ -144,14 +151,13 @@ impl Tracker {
         }
         // Each round of completion is followed by a step over all that is followed, and a version
         // that needs several may be skipped. So a crowd may double in one round.
-        let spare = SPARE_SUSPECTS.max(self.followed);
+        let spare = SPARE_SUSPECTS.max(self.followed + self.tally.margins.len());
         let suspects = self.tally.take(most.saturating_add(spare));
         let before = self.followed;
         for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
             if !self.held.contains(&key) {
-                let cells =
-                    cells_meeting(&self.selection.view, links.plan(), key.iter().enumerate());
-                links.follow(cells, self.id, &key);
+                self.end_margin(&key, links);
+                links.follow(self.cells_of(&key, links), self.id, &key, None);
                 self.held.touch(key);
                 self.followed += 1;
             }
@@ -215,6 +221,7 @@ impl Tracker {
             }
             false
         });
+        self.give_margins(links);
         self.followed_when_evicted = self.followed;
     }
 }

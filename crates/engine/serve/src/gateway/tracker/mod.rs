@@ -26,12 +26,13 @@
 //! # Rows that fall
 //!
 //! The invariant is about one version, so it holds however ranks move, and a group may vanish and
-//! return. But a threshold only tightens. A standing search therefore keeps *spare* rows within it,
-//! which take the places of those that fall, vanish or leave the filter. If too few are left, the
-//! search is opened again without a threshold and with twice the depth. The depth thus grows until
-//! it covers the usual fall, such as that at a range's step, and cells are then no longer scanned.
+//! return. But loosening a threshold takes a scan. A standing search therefore keeps *spare* rows
+//! within it, which take the places of those that fall, vanish or leave the filter. If too few are left,
+//! the depth is doubled, and the threshold is lowered to the rows that fell. If those have gone too, the
+//! search is opened again without one.
 
 mod following;
+mod margins;
 mod replacement;
 
 use std::sync::Arc;
@@ -96,11 +97,15 @@ pub(crate) struct Tracker {
     was_truncated: bool,
     nominees: Map<Key, Rank>,
     tally: Tally,
+    /// The groups whose margins are yet to be reconsidered.
+    unreviewed: Vec<Key>,
     followed: usize,
     /// How many groups were followed after the last eviction.
     followed_when_evicted: usize,
     /// Rounds of completion since it was last opened or settled.
     completions: u32,
+    /// Whether its threshold has been loosened since it last settled.
+    is_loosened: bool,
     /// Whether it has settled since it was last opened.
     pub has_settled: bool,
     /// The version from which to go back to `compiled`.
@@ -137,9 +142,11 @@ impl Tracker {
             was_truncated: false,
             nominees: Map::default(),
             tally: Tally::default(),
+            unreviewed: Vec::new(),
             followed: 0,
             followed_when_evicted: 0,
             completions: 0,
+            is_loosened: false,
             has_settled: false,
             retry_at: None,
             retry_versions: FIRST_RETRY_VERSIONS,
@@ -254,7 +261,8 @@ impl Tracker {
                 (self.held).touch(fixed.map(|(_, value)| value.clone()).collect());
             }
         }
-        (self.nominees, self.tally) = Default::default();
+        (self.nominees, self.unreviewed) = Default::default();
+        self.tally = Tally::new(self.search.is_limited && self.selection.view.rows_can_leave());
         (self.followed, self.followed_when_evicted, self.completions) = (0, 0, 0);
         (self.has_settled, self.was_truncated) = (false, false);
         self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.threshold.is_none();
@@ -391,6 +399,9 @@ impl Tracker {
             } else {
                 self.depth.saturating_mul(4).max(least)
             };
+            if !std::mem::replace(&mut self.is_loosened, true) && self.loosen(links) {
+                return Ok(Progress::Waiting);
+            }
             self.threshold = None;
             return Ok(self.reopen(self.search.parts, links));
         }
@@ -398,8 +409,33 @@ impl Tracker {
             return Ok(self.reopen(self.search.parts, links));
         }
         debug_assert!(self.nominees.is_empty(), "a nominee was not completed");
-        (self.completions, self.has_settled) = (0, true);
+        (self.completions, self.has_settled, self.is_loosened) = (0, true, false);
         Ok(Progress::Settled)
+    }
+
+    /// Lowers the threshold to a row that has fallen, if enough of those are held. Unlike opening the
+    /// search again, that keeps all that the cells have said.
+    fn loosen(&mut self, links: &mut Links) -> bool {
+        let is_in_reach = |row: &&Found| self.tally.can_lower_to(self.bar_at(Some(&row.rank)));
+        let rows = Vec::from_iter(
+            self.held
+                .ranked(None)
+                .into_iter()
+                .take(self.depth)
+                .take_while(is_in_reach),
+        );
+        let Some(last) = rows
+            .last()
+            .filter(|_| self.has_settled && rows.len() >= wanted(&self.selection))
+        else {
+            return false;
+        };
+        let command = WatchCommand::Loosen(Arc::new(last.rank.clone()), self.depth);
+        tracing::debug!(self.id, ?command, "a search is loosened");
+        links.send(&self.cells, self.id, &command);
+        (self.threshold, self.completions) = (Some(last.rank.clone()), 0);
+        self.tally.lower();
+        true
     }
 
     /// Tightens the threshold to the last row within the depth. Returns whether enough rows are

@@ -39,6 +39,13 @@ impl Tracker {
             self.scanning.remove(cell);
         }
         let view = self.selection.view.clone();
+        for (key, margin) in &self.tally.margins {
+            let before = cells_meeting(&view, old_plan, key.iter().enumerate());
+            let mut cells = self.cells_of(key, links);
+            cells.retain(|cell| replaced[*cell] || before.binary_search(cell).is_err());
+            links.follow(cells, self.id, key, Some(*margin));
+        }
+        links.share_following();
         let is_followed = self.search.parts != Parts::Streamed;
         let meeting = |plan: &Plan, key: &Key| cells_meeting(&view, plan, key.iter().enumerate());
         (self.nominees).retain(|key, _| meeting(old_plan, key) == meeting(links.plan(), key));
@@ -61,7 +68,7 @@ impl Tracker {
                 continue;
             }
             if is_followed {
-                links.follow(cells, self.id, &key);
+                links.follow(cells, self.id, &key, None);
             }
             self.held.forget_parts(key, replaced);
         }

@@ -108,7 +108,9 @@ impl Pollers {
         Ok(Self {
             options,
             dashboards: Mutex::new(dashboards.collect()),
-            turns: Semaphore::new(MIN_CONNECTIONS.max(options.pollers.unwrap_or(0) / DASHBOARDS_ON_A_CONNECTION)),
+            turns: Semaphore::new(
+                MIN_CONNECTIONS.max(options.pollers.unwrap_or(0) / DASHBOARDS_ON_A_CONNECTION),
+            ),
             idle: Mutex::default(),
             waits: Mutex::default(),
             figures: Mutex::default(),
