@@ -74,7 +74,7 @@ pub use crate::outbox::{JournalEnd, SinkProgress};
 use crate::pins::{Pin, Pinned, Pins};
 pub use crate::pools::{MAX_TREE_BYTES, Pools};
 use crate::reads::Polls;
-pub use crate::reads::{Asker, KEEP_ABOVE, KeptRead, Marker};
+pub use crate::reads::{Asker, KEEP_ABOVE, KeptRead, Marker, Outlet};
 use crate::remote::Remote;
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;

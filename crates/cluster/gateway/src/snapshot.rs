@@ -7,13 +7,13 @@ use futures::TryFutureExt;
 use skewproof_control::{Version, timing};
 use skewproof_input::{Progress, Tally, TopicSummaries};
 use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
-use skewproof_serve::{ReadError, Unavailable};
+use skewproof_serve::{ReadError, Unavailable, is_export};
 use tokio::time::{Instant, sleep};
 
 use crate::lag::detached;
 use crate::pins::Pin;
 use crate::remote::Provider;
-use crate::{Client, ReadMemory, producers, readable};
+use crate::{Client, Outlet, ReadMemory, producers, readable};
 
 /// A read gives up after this many immediate failures, since they show that the version is gone and
 /// not merely slow.
@@ -24,13 +24,16 @@ const MAX_QUICK_FAILURES: u32 = 4;
 pub enum Read<'a> {
     /// Some of its rows.
     Rows(&'a Selection),
+    /// The same, for a selection that [is an export](skewproof_serve::is_export).
+    Export(&'a Selection, &'a Outlet),
     /// An aggregate over them.
     Aggregate(&'a Aggregation),
 }
 
 impl<'a> Read<'a> {
     pub(crate) fn rows(self) -> &'a Selection {
-        let (Self::Rows(rows) | Self::Aggregate(Aggregation { rows, .. })) = self;
+        let (Self::Rows(rows) | Self::Export(rows, _) | Self::Aggregate(Aggregation { rows, .. })) =
+            self;
         rows
     }
 }
@@ -136,7 +139,10 @@ impl Snapshot {
         let rows = pin.state.provided(rows);
         let memory = ReadMemory::new(client.0.memory.clone());
         let rows = match read {
-            Read::Rows(_) => skewproof_serve::select(&rows, &cells, &memory).await?,
+            Read::Export(_, outlet) if is_export(&rows) => outlet.export(&rows, &cells).await?,
+            Read::Rows(_) | Read::Export(..) => {
+                skewproof_serve::select(&rows, &cells, &memory).await?
+            }
             Read::Aggregate(asked) => {
                 let aggregation = Aggregation {
                     rows,

@@ -177,6 +177,10 @@ impl Signals {
         Self(signals)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Gives those columns their real type.
     pub fn describe(&self, columns: &mut [Column]) {
         for (from_end, _) in &self.0 {

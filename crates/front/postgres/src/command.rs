@@ -1,6 +1,7 @@
 //! Sorts parsed statements into the commands that a session runs, and refuses the rest.
 
 use std::collections::HashSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_query::input::parse_interval;
@@ -11,6 +12,7 @@ use skewproof_sql::{Explained, Statement, Write, relation_name};
 
 use crate::error::forbidden;
 use crate::parameter::{self, Parameter};
+use crate::plans::Shaped;
 use crate::{names, settings};
 
 /// One statement, checked as far as is possible without a catalog.
@@ -21,7 +23,12 @@ pub(crate) enum Command {
     /// INSERT, UPDATE, DELETE or TRUNCATE.
     Write(Box<ast::Statement>),
     CopyFrom(CopyFrom),
-    Select(Box<ast::Query>),
+    /// With its shape, if its plan may be remembered.
+    Select(Box<ast::Query>, Option<Shaped>),
+    /// A SELECT that has not been parsed, because the plan of one like it is remembered.
+    Familiar(Shaped, Arc<str>, Vec<Parameter>),
+    /// The query of a cursor, all of whose rows are wanted at once.
+    Gather(Box<ast::Query>),
     Copy(Box<ast::Query>, CopyFormat),
     Subscribe(Box<ast::Query>, Duration),
     Explain(Explained),
@@ -127,9 +134,12 @@ impl Command {
             | Self::ResetAll
             | Self::Show(_)
             | Self::Deallocate(_) => return Ok(()),
-            Self::Select(_) | Self::Copy(..) | Self::Subscribe(..) | Self::Explain(_) => {
-                Action::Read
-            }
+            Self::Select(..)
+            | Self::Familiar(..)
+            | Self::Gather(_)
+            | Self::Copy(..)
+            | Self::Subscribe(..)
+            | Self::Explain(_) => Action::Read,
             Self::Write(statement) => {
                 if Write::reads(statement) {
                     rights.check(Action::Read).map_err(forbidden)?;
@@ -148,7 +158,9 @@ impl Command {
     pub fn is_read(&self) -> bool {
         matches!(
             self,
-            Self::Select(_)
+            Self::Select(..)
+                | Self::Familiar(..)
+                | Self::Gather(_)
                 | Self::Copy(..)
                 | Self::Subscribe(..)
                 | Self::Explain(_)
@@ -159,7 +171,7 @@ impl Command {
     /// For each of its parameters, how many times it is used.
     pub fn parameter_uses(&self) -> Vec<usize> {
         match self {
-            Self::Select(query)
+            Self::Select(query, _)
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
             | Self::Subscribe(query, _)
@@ -170,9 +182,27 @@ impl Command {
         }
     }
 
+    /// The same, if it is the whole of the text that has this shape.
+    pub fn shaped(self, shaped: Option<Shaped>) -> Self {
+        match self {
+            Self::Select(query, _) => Self::Select(query, shaped),
+            other => other,
+        }
+    }
+
+    /// Whether it is a SELECT, whose rows go straight to the client.
+    pub fn is_select(&self) -> bool {
+        matches!(self, Self::Select(..) | Self::Familiar(..))
+    }
+
+    /// Whether it runs a query, and returns its rows.
+    pub fn is_query(&self) -> bool {
+        self.is_select() || matches!(self, Self::Gather(_) | Self::Copy(..))
+    }
+
     pub fn with(mut self, parameters: &[Parameter]) -> Result<Self, SqlError> {
         match &mut self {
-            Self::Select(query)
+            Self::Select(query, _)
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
             | Self::Subscribe(query, _)
@@ -200,7 +230,7 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
     Ok(match statement {
         Sql::Query(query) => match drained_worker(&query) {
             Some(worker) => Command::Drain(Box::new(worker.clone())),
-            None => Command::Select(query),
+            None => Command::Select(query, None),
         },
         Sql::Copy {
             source,

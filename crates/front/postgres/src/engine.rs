@@ -12,11 +12,13 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use skewproof_execute::{Budget, Held, MemoryPool, order_inputs, rows_bytes};
-use skewproof_query::plan::{Query, Source};
-use skewproof_query::{Row, SqlError};
+use skewproof_query::plan::{Plan, Query, Source};
+use skewproof_query::{Expr, Row, SqlError, contain};
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
+
+use crate::plans::Plans;
 
 /// The name of the threads that run ad hoc queries. A panic on one fails only its query.
 pub const QUERY_THREAD: &str = "ad-hoc-query";
@@ -29,6 +31,9 @@ const MAX_RUNNING: usize = 256;
 /// The executor recurses once for each operator, whose number the binder bounds.
 const STACK_BYTES: usize = 16 << 20;
 const MEMORY_LIMIT_BYTES: usize = 1 << 30;
+/// A simple query over no more than this takes less time than a change of threads would.
+const MAX_INLINE_BYTES: usize = 16 << 10;
+const MAX_SIMPLE_TERMS: usize = 32;
 
 /// A handle on the gateway's query processor.
 #[derive(Clone)]
@@ -38,6 +43,7 @@ struct Shared {
     threads: Option<Runtime>,
     cores: Arc<Semaphore>,
     memory: Arc<MemoryPool>,
+    plans: Plans,
 }
 
 impl Drop for Shared {
@@ -79,6 +85,7 @@ impl Engine {
         Ok(Self(Arc::new(Shared {
             threads: Some(threads),
             cores: Arc::new(Semaphore::new(CORES)),
+            plans: Plans::default(),
             memory: MemoryPool::new(MEMORY_LIMIT_BYTES),
         })))
     }
@@ -94,9 +101,21 @@ impl Engine {
     /// The result of `query`, and the memory that it takes. Dropping the future stops it.
     pub async fn run(
         &self,
-        query: Query,
+        query: impl Into<Arc<Query>>,
         mut inputs: Inputs,
     ) -> Result<(Vec<Row>, Held), SqlError> {
+        let query = query.into();
+        let is_inline = inputs.largest_bytes <= MAX_INLINE_BYTES && is_simple(&query);
+        let run = move |pause: &dyn Fn() -> Result<(), SqlError>| {
+            order_inputs(&query, &mut inputs.rows);
+            let rows = skewproof_execute::run(&query, &inputs.rows, &inputs.budget, pause);
+            // All other memory is back in the pool before the client can send its next statement.
+            let held = inputs.budget.keep(rows.as_deref().map_or(0, rows_bytes));
+            rows.map(|rows| (rows, held))
+        };
+        if is_inline {
+            return contain(|| run(&|| Ok(())));
+        }
         let (sender, result) = oneshot::channel();
         let cores = self.0.cores.clone();
         let threads = self.0.threads.as_ref().ok_or_else(failed)?;
@@ -114,11 +133,8 @@ impl Engine {
                 }
                 Ok(())
             };
-            order_inputs(&query, &mut inputs.rows);
-            let rows = skewproof_execute::run(&query, &inputs.rows, &inputs.budget, &pause);
-            // All other memory is back in the pool before the client can send its next statement.
-            let held = inputs.budget.keep(rows.as_deref().map_or(0, rows_bytes));
-            let _ = sender.send(rows.map(|rows| (rows, held)));
+            let outcome = run(&pause);
+            let _ = sender.send(outcome);
         });
         result.await.map_err(|_| failed())?
     }
@@ -128,10 +144,52 @@ impl Engine {
         &self,
         work: impl Future<Output = Result<T, SqlError>> + Send + 'static,
     ) -> Result<T, SqlError> {
-        let mut task = JoinSet::new();
-        task.spawn_on(work, self.0.threads.as_ref().ok_or_else(failed)?.handle());
-        (task.join_next().await.and_then(Result::ok)).ok_or_else(failed)?
+        self.spawn(work).outcome().await
     }
+
+    /// The same, but it runs meanwhile.
+    pub fn spawn<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, SqlError>> + Send + 'static,
+    ) -> Task<T> {
+        let mut task = JoinSet::new();
+        if let Some(threads) = &self.0.threads {
+            task.spawn_on(work, threads.handle());
+        }
+        Task(task)
+    }
+
+    pub fn plans(&self) -> &Plans {
+        &self.0.plans
+    }
+}
+
+/// Work on the engine's threads. Dropping it stops that.
+pub(crate) struct Task<T>(JoinSet<Result<T, SqlError>>);
+
+impl<T: 'static> Task<T> {
+    pub async fn outcome(&mut self) -> Result<T, SqlError> {
+        (self.0.join_next().await.and_then(Result::ok)).ok_or_else(failed)?
+    }
+}
+
+/// Whether a query does no more than sort and cut its one source, with expressions that take little time.
+fn is_simple(query: &Query) -> bool {
+    let is_simple = |node: &Plan| {
+        matches!(
+            node,
+            Plan::Scan { .. }
+                | Plan::Map { .. }
+                | Plan::Filter { .. }
+                | Plan::Sort { .. }
+                | Plan::Limit { .. }
+        ) && node.expressions().into_iter().all(Expr::is_cheap)
+    };
+    let terms: usize = query.plan.nodes().map(|it| it.expressions().len()).sum();
+    query.computed.is_empty()
+        && query.outputs.len() + terms <= MAX_SIMPLE_TERMS
+        && query.plan.nodes().all(is_simple)
+        && query.outputs.iter().all(Expr::is_cheap)
 }
 
 fn failed() -> SqlError {

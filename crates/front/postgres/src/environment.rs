@@ -41,6 +41,8 @@ pub(crate) struct Context<'a> {
     is_only_described: bool,
     now_micros: i64,
     need: Cell<Option<Need>>,
+    /// Whether binding has been given anything that is not in the catalog.
+    pub is_personal: Cell<bool>,
 }
 
 impl<'a> Context<'a> {
@@ -53,6 +55,7 @@ impl<'a> Context<'a> {
             is_only_described: false,
             now_micros: micros_since_epoch(now),
             need: Cell::new(None),
+            is_personal: Cell::new(false),
         }
     }
 
@@ -190,6 +193,7 @@ impl Environment for Context<'_> {
             Some(table) => self.catalog().map(|_| Some(table.columns()))?,
             None => system::table(&qualified).map(|table| table.columns()),
         };
+        self.is_personal.update(|it| it || columns.is_some());
         Ok(columns.map(|columns| Relation::Table(qualified, columns)))
     }
 
@@ -202,6 +206,14 @@ impl Environment for Context<'_> {
     }
 
     fn functions(&self, name: &str) -> Result<Vec<HostFunction>, SqlError> {
+        let functions = self.host_functions(name)?;
+        self.is_personal.update(|it| it || !functions.is_empty());
+        Ok(functions)
+    }
+}
+
+impl Context<'_> {
+    fn host_functions(&self, name: &str) -> Result<Vec<HostFunction>, SqlError> {
         if let Some((ty, value)) = self.constant(name)? {
             return Ok(overloads(&[&[]], ty, move |_| Ok(value.clone())));
         }

@@ -13,10 +13,12 @@ mod engine;
 mod environment;
 mod error;
 mod explain;
+mod flow;
 mod names;
 mod own_writes;
 mod parameter;
 mod pg_catalog;
+mod plans;
 mod queries;
 mod read;
 mod search_path;
@@ -38,10 +40,12 @@ use skewproof_query::{Column, Row};
 pub use subscribe::Subscribing;
 pub use wire::serve;
 
-/// A whole result.
+/// A result.
 struct ResultSet {
     columns: Vec<Column>,
     rows: Vec<Row>,
+    /// Gives the rows instead, if they are many and the reader has allowed that.
+    flow: Option<Box<flow::Flow>>,
     /// Counts computed rows against the gateway's limit until the client has taken them.
     _memory: (Option<Held>, Option<ReadMemory>),
 }
@@ -52,6 +56,7 @@ impl ResultSet {
         Self {
             columns,
             rows,
+            flow: None,
             _memory: (None, None),
         }
     }

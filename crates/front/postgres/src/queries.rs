@@ -49,7 +49,7 @@ impl Queries {
 
     async fn table(&self, sql: &str, most_rows: usize) -> Result<ResultSet, SqlError> {
         match <[Command; 1]>::try_from(Command::parse(sql)?) {
-            Ok([Command::Select(mut query)]) => {
+            Ok([Command::Select(mut query, _)]) => {
                 limit(&mut query, most_rows);
                 let engine = self.engine.get_or_try_init(async || Engine::start());
                 let engine = engine

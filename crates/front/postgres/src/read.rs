@@ -6,17 +6,19 @@ use std::time::SystemTime;
 
 use futures::future::OptionFuture;
 use skewproof_execute::Held;
-use skewproof_gateway::{Asker, Client, Fetched, Marker, Read, Snapshot};
+use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot};
 use skewproof_query::plan::{Environment, Query, Source};
 use skewproof_query::{Column, Row, SqlError, Type};
-use skewproof_serve::is_light;
+use skewproof_serve::{is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
 use crate::engine::{Engine, TIME_LIMIT};
 use crate::environment::{Context, Moment, Need};
 use crate::error::timed_out;
+use crate::flow::Flow;
 use crate::own_writes::{OwnWrites, TableRead};
+use crate::plans::{Planned, Shaped};
 use crate::settings::Settings;
 use crate::{ResultSet, pg_catalog, system};
 
@@ -114,28 +116,97 @@ impl Reading {
         }))
         .await??;
         note(&plan);
-        let columns = plan.columns.clone();
-        let (rows, _memory) = match plan.as_selection() {
-            // Only the engine counts the memory of what it computes.
-            Ok(selection)
-                if !plan.builds_long_values() && !context.has_uncommitted_rows(&selection.view) =>
-            {
-                let fetched =
-                    (self.fetch(Source::View(selection.into()), settings.asker(), engine)).await?;
-                (fetched.rows, (None, Some(fetched.memory)))
-            }
-            _ => {
-                let limit = settings.statement_timeout().unwrap_or(TIME_LIMIT);
-                let rows = tokio::time::timeout(limit, self.run(plan, context, engine));
+        self.answer(planned(plan, &context), context, engine, false)
+            .await
+    }
+
+    /// The same for a client that takes the rows as they come. The plan is remembered under `shaped`.
+    pub async fn select_flowing(
+        &self,
+        query: &ast::Query,
+        shaped: Option<&Shaped>,
+        settings: &Settings,
+        engine: &Engine,
+    ) -> Result<ResultSet, SqlError> {
+        let mut context = Context::new(settings, self.started);
+        let plan = self.bind(&mut context, |context| {
+            skewproof_sql::plan_read(context, query)
+        });
+        let planned = planned(plan.await??, &context);
+        if let (Some(shaped), Some(catalog), None) = (shaped, &context.catalog, &self.own_writes)
+            && !context.is_personal.get()
+            && Arc::ptr_eq(catalog, &self.client.catalog())
+        {
+            engine
+                .plans()
+                .learn((query, shaped), &planned, catalog, settings);
+        }
+        self.answer(planned, context, engine, true).await
+    }
+
+    /// The same for a query whose plan is remembered, if it is.
+    pub async fn select_again(
+        &self,
+        shaped: &Shaped,
+        settings: &Settings,
+        engine: &Engine,
+    ) -> Result<Option<ResultSet>, SqlError> {
+        let catalog = match self.is_fixed() {
+            _ if self.own_writes.is_some() => return Ok(None),
+            true => self.snapshot().await?.catalog(),
+            false => self.marker().await?.catalog(),
+        };
+        let Some(planned) = engine.plans().find(shaped, &catalog, settings) else {
+            return Ok(None);
+        };
+        let context = Context::new(settings, self.started);
+        self.answer(planned, context, engine, true).await.map(Some)
+    }
+
+    async fn answer(
+        &self,
+        planned: Planned,
+        context: Context<'_>,
+        engine: &Engine,
+        may_flow: bool,
+    ) -> Result<ResultSet, SqlError> {
+        let limit = context.settings.statement_timeout();
+        let selection = match planned {
+            Planned::Rows(selection) => selection,
+            Planned::Query(plan) => {
+                let mut result = ResultSet::uncounted(plan.columns.clone(), Vec::new());
+                let rows = tokio::time::timeout(
+                    limit.unwrap_or(TIME_LIMIT),
+                    Box::pin(self.run(plan, context, engine)),
+                );
                 let (rows, memory) = rows.await.map_err(|_| timed_out())??;
-                (rows, (Some(memory), None))
+                (result.rows, result._memory.0) = (rows, Some(memory));
+                return Ok(result);
             }
         };
-        Ok(ResultSet {
-            columns,
-            rows,
-            _memory,
-        })
+        let mut result = ResultSet::uncounted(selection.columns.clone(), Vec::new());
+        let asker = context.settings.asker();
+        let fetched = if is_light(&selection) {
+            self.poll(Read::Rows(&selection), &asker).await?
+        } else {
+            let (reading, (outlet, pages)) = (self.clone(), Outlet::new());
+            let read = engine.spawn(async move {
+                let read = match may_flow && is_export(&selection) {
+                    true => Read::Export(&selection, &outlet),
+                    false => Read::Rows(&selection),
+                };
+                reading.poll(read, &asker).await
+            });
+            match Flow::begin(read, pages, limit).await? {
+                Ok(flow) => {
+                    result.flow = Some(flow.into());
+                    return Ok(result);
+                }
+                Err(whole) => whole,
+            }
+        };
+        (result.rows, result._memory.1) = (fetched.rows, Some(fetched.memory));
+        Ok(result)
     }
 
     /// The columns that [`select`](Self::select) would give.
@@ -201,7 +272,7 @@ impl Reading {
     /// Fetches the sources of `plan`, all at one version, and runs it over them.
     async fn run(
         &self,
-        plan: Query,
+        plan: Arc<Query>,
         context: Context<'_>,
         engine: &Engine,
     ) -> Result<(Vec<Row>, Held), SqlError> {
@@ -296,7 +367,13 @@ impl Reading {
         asker: Asker,
         engine: &Engine,
     ) -> Result<Fetched, SqlError> {
-        let is_small = matches!(&source, Source::View(selection) if is_light(selection));
+        let is_small = match &source {
+            Source::View(selection) => is_light(selection),
+            Source::Aggregation(it) => {
+                !self.is_fixed() && asker.keep_above.is_some() && self.client.keeps(it)
+            }
+            _ => false,
+        };
         let reading = self.clone();
         let rows = async move {
             let read = match &source {
@@ -304,11 +381,7 @@ impl Reading {
                 Source::Aggregation(aggregation) => Read::Aggregate(aggregation),
                 Source::Table(_) => return Err(SqlError::internal("a table has no workers")),
             };
-            if reading.is_fixed() {
-                reading.snapshot().await?.poll(read, &asker).await
-            } else {
-                reading.marker().await?.poll(read, &asker).await
-            }
+            reading.poll(read, &asker).await
         };
         // Merging many rows takes seconds of CPU, which subscriptions must not wait behind.
         if is_small {
@@ -318,8 +391,27 @@ impl Reading {
         }
     }
 
+    async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        match self.is_fixed() {
+            true => self.snapshot().await?.poll(read, asker).await,
+            false => self.marker().await?.poll(read, asker).await,
+        }
+    }
+
     /// Whether a read must keep to this version. If not, it may retry at a newer one after a fault.
     fn is_fixed(&self) -> bool {
         self.held || self.snapshot.initialized()
+    }
+}
+
+fn planned(plan: Query, context: &Context) -> Planned {
+    match plan.as_selection() {
+        // Only the engine counts the memory of what it computes.
+        Ok(selection)
+            if !plan.builds_long_values() && !context.has_uncommitted_rows(&selection.view) =>
+        {
+            Planned::Rows(selection.into())
+        }
+        _ => Planned::Query(plan.into()),
     }
 }

@@ -264,14 +264,14 @@ impl Settings {
         Asker { user, keep_above }
     }
 
+    /// The value of the setting with this lower-case name, unless the client has left it as it was.
+    pub fn chosen(&self, name: &str) -> Option<&str> {
+        (self.changed.get(name).or(self.at_start.get(name))).map(String::as_str)
+    }
+
     pub fn zone(&self) -> SessionZone {
-        let chosen = self
-            .changed
-            .get("timezone")
-            .or(self.at_start.get("timezone"));
-        chosen
-            .and_then(|name| SessionZone::named(name).ok())
-            .unwrap_or_default()
+        let zone = self.chosen("timezone").map(SessionZone::named);
+        zone.and_then(Result::ok).unwrap_or_default()
     }
 
     pub fn search_path(&self) -> SearchPath {

@@ -77,6 +77,10 @@ impl Coalescing {
         fetched
     }
 
+    pub fn is_kept(&self, aggregation: &Aggregation) -> bool {
+        lock(&self.kept).contains_key(aggregation)
+    }
+
     pub fn sweep(&self) {
         lock(&self.plain).retain(|_, turns| turns.strong_count() > 0);
         lock(&self.kept).retain(|_, (_, is_used)| std::mem::take(is_used));
@@ -117,7 +121,7 @@ impl Coalescing {
 
     fn turns_for(&self, read: Read<'_>) -> Arc<Turns> {
         let question = match read {
-            Read::Rows(selection) => Question::Rows(selection.clone()),
+            Read::Rows(selection) | Read::Export(selection, _) => Question::Rows(selection.clone()),
             Read::Aggregate(aggregation) => Question::Aggregate(aggregation.clone()),
         };
         let mut all = lock(&self.plain);

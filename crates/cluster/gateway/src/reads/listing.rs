@@ -81,7 +81,9 @@ impl Client {
             Some(Vec::from_iter(kept.iter().map(KeptRead::of_selection)))
         };
         let aggregation = match read {
-            Read::Rows(selection) => return of_selection(selection).unwrap_or_default(),
+            Read::Rows(selection) | Read::Export(selection, _) => {
+                return of_selection(selection).unwrap_or_default();
+            }
             Read::Aggregate(aggregation) => aggregation,
         };
         let of_view = || {

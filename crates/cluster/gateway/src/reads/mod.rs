@@ -17,6 +17,7 @@ mod admission;
 mod coalescing;
 mod history;
 mod listing;
+mod outlet;
 mod results;
 
 use std::sync::{Arc, Mutex};
@@ -34,6 +35,7 @@ use self::admission::Admission;
 use self::coalescing::Coalescing;
 use self::history::{History, Topic};
 pub use self::listing::KeptRead;
+pub use self::outlet::Outlet;
 use self::results::Results;
 use crate::{Client, Cost, Fetched, Read, ReadMemory, Snapshot, Task, unavailable};
 
@@ -127,6 +129,11 @@ impl Client {
         })
     }
 
+    /// Whether an aggregate was last answered from what is kept, and so will probably take little work.
+    pub fn keeps(&self, aggregation: &Aggregation) -> bool {
+        self.0.polls.coalescing.is_kept(aggregation)
+    }
+
     async fn log_requests(
         self,
         mut requests: mpsc::Receiver<(Keep, Option<skewproof_query::View>)>,
@@ -173,7 +180,7 @@ impl Poll<'_> {
 
     async fn answer(self, read: Read<'_>) -> Result<Fetched, SqlError> {
         match read {
-            Read::Rows(selection) => self.select(selection).await,
+            Read::Rows(_) | Read::Export(..) => self.select(read).await,
             Read::Aggregate(aggregation) => {
                 let answer = Box::pin(self.aggregate(aggregation));
                 match self.snapshot.is_none() && self.asker.keep_above.is_some() {
@@ -184,10 +191,10 @@ impl Poll<'_> {
         }
     }
 
-    async fn select(self, selection: &Selection) -> Result<Fetched, SqlError> {
-        let kept = (self.asker.keep_above).and_then(|_| KeptSelection::of(selection));
+    async fn select(self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        let kept = (self.asker.keep_above).and_then(|_| KeptSelection::of(read.rows()));
         let Some(kept) = kept else {
-            return self.plain(Read::Rows(selection)).await;
+            return self.plain(read).await;
         };
         let (topic, results) = (Topic::of(self.asker, &kept.pieces), &self.polls().results);
         if let Some((version, rows)) = self
@@ -197,8 +204,9 @@ impl Poll<'_> {
         {
             return Ok(self.fetched(version, rows));
         }
-        let (fetched, askings) = self.plain_and_noted(Read::Rows(selection), topic).await?;
-        if askings >= ASKINGS_TO_KEEP && results::is_small(&fetched.rows) {
+        let (fetched, askings) = self.plain_and_noted(read, topic).await?;
+        let has_flowed = matches!(read, Read::Export(_, outlet) if outlet.is_open());
+        if askings >= ASKINGS_TO_KEEP && !has_flowed && results::is_small(&fetched.rows) {
             results.open(self, kept.pieces, fetched.cost);
         }
         Ok(fetched)
@@ -271,7 +279,7 @@ impl Poll<'_> {
         let topic = Topic::of(self.asker, aggregation);
         let least = (lock(&self.polls().history).depth(&topic)).max(leading.wanted());
         for depth in DEPTHS.into_iter().filter(|depth| *depth > least) {
-            let fetched = self.select(&leading.selection(depth)).await?;
+            let fetched = self.select(Read::Rows(&leading.selection(depth))).await?;
             if let Some(rows) = leading.groups(&fetched.rows, depth) {
                 return Ok(Some(Fetched { rows, ..fetched }));
             }
@@ -286,7 +294,7 @@ impl Poll<'_> {
             .map_or_else(|| self.client.0.control.state(), |it| it.pin.state.clone());
         let view = state.readable_kept(state.find_kept(request.source, &request.query)?)?;
         let selection = (kept.selection(view)).filter(|_| kept.is_kept_in(view, &state.catalog))?;
-        let mut fetched = self.select(&selection).await.ok()?;
+        let mut fetched = self.select(Read::Rows(&selection)).await.ok()?;
         kept.complete(&mut fetched.rows);
         Some(fetched)
     }
@@ -320,16 +328,34 @@ impl Poll<'_> {
     async fn ask_cells(self, read: Read<'_>) -> Result<Fetched, SqlError> {
         let (rows, polls) = (read.rows(), self.polls());
         let entries = lock(&polls.history).entries(rows.view.id);
-        let _turn = match entries.is_some_and(admission::is_large) && is_scan(rows) {
+        let turn = match entries.is_some_and(admission::is_large) && is_scan(rows) {
             true => {
                 let is_light = matches!(read, Read::Rows(rows) if is_light(rows));
                 Some(polls.admission.admit(&self.asker.user, is_light).await)
             }
             false => None,
         };
-        let fetched = match self.snapshot {
+        // From then on its client sets its pace, and a slow one must not keep the turn.
+        let flowing = async {
+            if let Read::Export(_, outlet) = read {
+                outlet.opened.notified().await;
+                drop(turn);
+            }
+            std::future::pending().await
+        };
+        let fetched = tokio::select! {
+            biased;
+            fetched = Box::pin(self.read_cells(read)) => fetched?,
+            never = flowing => never,
+        };
+        lock(&polls.history).note_entries(rows.view.id, fetched.cost.entries);
+        Ok(fetched)
+    }
+
+    async fn read_cells(self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        Ok(match self.snapshot {
             // A kept view gets one attempt, since its reader has somewhere else to go.
-            _ if is_kept(rows.view.id) => {
+            _ if is_kept(read.rows().view.id) => {
                 let snapshot = match self.snapshot {
                     Some(snapshot) => snapshot.clone(),
                     None => self.client.pin_for(read).await?,
@@ -341,9 +367,7 @@ impl Poll<'_> {
             }
             Some(snapshot) => snapshot.read(read).await?,
             None => self.client.read_newest(read).await?,
-        };
-        lock(&polls.history).note_entries(rows.view.id, fetched.cost.entries);
-        Ok(fetched)
+        })
     }
 
     /// Whether all of the view is known to be cheap to read.

@@ -107,7 +107,9 @@ impl Aggregator {
                 self.page.error = self.add(local, entry).err();
             }
         });
-        let items = self.buckets.items - self.confined_items + self.page.parts.len();
+        let items = self.buckets.items - self.confined_items
+            + self.page.parts.len()
+            + self.page.rows.items();
         let is_full = items >= self.max_items || self.confined_items >= MAX_CONFINED_ITEMS;
         if self.page.error.is_none() && self.below > 0 && !is_full {
             return None;
@@ -167,6 +169,9 @@ impl Aggregator {
                 None => self.page.parts.push(&self.key, group()),
             }
             return Ok(());
+        }
+        if self.bucketing.lists_rows {
+            return (self.page.rows).add(local.view, &self.bucketing.search, &self.key, &group());
         }
         let before = self.buckets.items;
         let new = self.buckets.add_group(local.view, &self.key, group)?;

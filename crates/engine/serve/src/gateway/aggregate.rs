@@ -6,29 +6,18 @@
 use std::sync::Arc;
 
 use skewproof_aggregate::Group;
-use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{
     Aggregation, Expr, Function, GroupedCall, OnError, Row, Shape, SqlError, View,
 };
 
-use crate::gateway::compile::{compile, fixed_keys, needs_only_keys, unfold};
+use crate::gateway::compile::{compile, needs_only_keys, unfold};
 use crate::gateway::errors::expressions_can_fail;
-use crate::gateway::links::{any_cell_can_fail, cell_of_failed_records};
-use crate::protocol::aggregate::{AggregatePage, AggregatePass, Bucketing, Buckets, Leaders};
+use crate::gateway::passes::Passes;
+use crate::protocol::aggregate::{AggregatePage, Bucketing, Buckets, Leaders};
 use crate::protocol::group_table::GroupTable;
-use crate::protocol::key_set::Fixed;
 use crate::protocol::search::Search;
-use crate::protocol::{Answer, Refusal, Request, ScanPage};
-use crate::{Cells, Memory, ReadError, Unavailable, groups_can_fail, records_can_fail};
+use crate::{Cells, Memory, ReadError, groups_can_fail, records_can_fail};
 
-/// About the most parts in one pass.
-const PARTS_PER_PASS: u64 = 512 << 10;
-/// About the most parts that one round trip brings from all its cells together.
-const PARTS_PER_TRIP: usize = 128 << 10;
-/// The same for the items of buckets. It is larger, since rows are combined only within a page.
-const ITEMS_PER_TRIP: usize = 1 << 20;
-/// No cell's page is larger than this.
-const MAX_PAGE_ITEMS: usize = 64 << 10;
 /// The memory that an item of a bucket takes, with its share of the tables' spare room.
 const BYTES_PER_ITEM: usize = 80;
 
@@ -45,40 +34,24 @@ pub async fn aggregate(
         return Err(SqlError::new("40001", why).into());
     }
     let bucketing = Arc::new(bucketing(aggregation, cells.on_error()));
-    let fixed = fixed_keys(&aggregation.rows);
-    let plan = Arc::new(cells.plan().clone());
-    let mut asked = match any_cell_can_fail(view, cells.on_error()) {
-        true => Vec::from_iter(0..plan.cells()),
-        false => bucketing.search.keys.cells(view, &plan),
-    };
-    let failed = cell_of_failed_records(view, &plan, cells.on_error());
-    asked.extend(failed.filter(|cell| !asked.contains(cell)));
-    let pass = |share| AggregatePass {
-        bucketing: bucketing.clone(),
-        share,
-    };
     let mut buckets = Buckets::new(bucketing.clone());
-    let (mut parts, mut with_parts) = (0_u64, Vec::new());
-    run_pass(cells, &plan, &fixed, &asked, pass(None), |cell, page| {
-        parts = parts.saturating_add(page.parts_left);
-        with_parts.extend((page.parts_left > 0).then_some(cell));
-        if !buckets.merge(&page.buckets) {
-            return Err(SqlError::internal("a cell sent buckets of another kind"));
+    let mut passes = Passes::new(cells, &aggregation.rows, bucketing.clone());
+    while let Some(pages) = passes.next().await? {
+        for page in pages {
+            if !buckets.merge(&page.buckets) {
+                return Err(SqlError::internal("a cell sent buckets of another kind").into());
+            }
+            memory.set(buckets.items * BYTES_PER_ITEM)?;
         }
-        memory.set(buckets.items * BYTES_PER_ITEM)
-    })
-    .await?;
-    with_parts.sort_unstable();
-    with_parts.dedup();
-    let passes = parts.div_ceil(PARTS_PER_PASS);
-    for share in 0..passes {
+    }
+    while passes.begin_parts() {
         let mut groups = SpanningGroups::new(view, &bucketing);
-        let pass = pass(Some((share, passes)));
-        run_pass(cells, &plan, &fixed, &with_parts, pass, |_, page| {
-            groups.add(page, &mut buckets)?;
-            memory.set((buckets.items + groups.items()) * BYTES_PER_ITEM)
-        })
-        .await?;
+        while let Some(pages) = passes.next().await? {
+            for page in pages {
+                groups.add(page, &mut buckets)?;
+                memory.set((buckets.items + groups.items()) * BYTES_PER_ITEM)?;
+            }
+        }
         groups.finish(&mut buckets)?;
     }
     memory.set(2 * buckets.items * BYTES_PER_ITEM)?;
@@ -145,64 +118,14 @@ impl<'a> SpanningGroups<'a> {
     }
 }
 
-/// Asks these cells for every page of a pass. Each round trip is sent before the pages of the last
-/// are taken, so that the cells and the gateway work at the same time.
-async fn run_pass(
-    cells: &impl Cells,
-    plan: &Arc<Plan>,
-    fixed: &Fixed,
-    asked: &[CellIndex],
-    pass: AggregatePass,
-    mut take: impl FnMut(CellIndex, AggregatePage) -> Result<(), SqlError>,
-) -> Result<(), ReadError> {
-    let mut unfinished = Vec::from_iter(asked.iter().map(|&cell| (cell, None)));
-    let mut pages = Vec::new();
-    while !unfinished.is_empty() {
-        let all = pass.share.map_or(ITEMS_PER_TRIP, |_| PARTS_PER_TRIP);
-        let items = (all / unfinished.len()).clamp(1, MAX_PAGE_ITEMS) as u32;
-        let request = |below| Request {
-            plan: Some(plan.clone()),
-            page: ScanPage { below, items },
-            on_error: cells.on_error(),
-            aggregate: Some(pass.clone()),
-            ..Request::default()
-        };
-        let requests = unfinished.iter().map(|&(cell, at)| (cell, request(at)));
-        let responses = cells.ask(cells.version(), requests.collect());
-        (pages.drain(..)).try_for_each(|(cell, page)| take(cell, page))?;
-        let responses = responses.await?;
-        let unavailable = || Unavailable("a cell did not answer at this version".to_owned());
-        if responses.len() != unfinished.len() {
-            return Err(unavailable().into());
-        }
-        let mut errors = Vec::new();
-        for ((cell, below), response) in std::mem::take(&mut unfinished).into_iter().zip(responses)
-        {
-            let mut page = match response.open().and_then(|answer| page_in(answer, fixed)) {
-                Ok(Some(page)) if page.rest.zip(below).is_none_or(|(now, was)| now < was) => page,
-                Err(Refusal::ViewFailed(error)) => {
-                    errors.push(error);
-                    continue;
-                }
-                Err(Refusal::Missing(why)) => return Err(Unavailable(why).into()),
-                _ => return Err(unavailable().into()),
-            };
-            errors.extend(page.error.take());
-            unfinished.extend(page.rest.map(|rest| (cell, Some(rest))));
-            pages.push((cell, page));
-        }
-        if let Some(error) = errors.into_iter().min() {
-            return Err(error.into());
-        }
-    }
-    Ok((pages.into_iter()).try_for_each(|(cell, page)| take(cell, page))?)
-}
-
-/// Fails if a record has failed that concerns the reader of a shared view who has `fixed` these keys.
-fn page_in(answer: Answer, fixed: &Fixed) -> Result<Option<AggregatePage>, Refusal> {
-    let failures = answer.scoped_failures.into_iter();
-    let errors = failures.filter_map(|(scope, error)| scope.concerns(fixed).then_some(error));
-    (errors.min()).map_or(Ok(answer.aggregated), |it| Err(Refusal::ViewFailed(it)))
+/// If not, a part cannot tell whether its group has a row.
+pub(super) fn all_have_rows(view: &View, on_error: OnError) -> bool {
+    // An overflow takes a group's row away only if it is skipped.
+    let can_lose_row = match on_error {
+        OnError::Fail => expressions_can_fail(view),
+        OnError::Skip => groups_can_fail(view),
+    };
+    view.having.is_none() && !can_lose_row && !records_can_fail(view)
 }
 
 fn bucketing(aggregation: &Aggregation, on_error: OnError) -> Bucketing {
@@ -222,13 +145,7 @@ fn bucketing(aggregation: &Aggregation, on_error: OnError) -> Bucketing {
     let read = || (search.filter.iter().chain(&keys)).chain(of_calls.clone());
     let order = aggregation.top.iter().flat_map(|(order, _)| order);
     let is_cheap = search.is_cheap && (read().chain(order.map(|it| &it.expr))).all(Expr::is_cheap);
-    // An overflow takes a group's row away only if it is skipped.
-    let can_lose_row = match on_error {
-        OnError::Fail => expressions_can_fail(view),
-        OnError::Skip => groups_can_fail(view),
-    };
-    // Otherwise a part cannot tell whether its group has a row.
-    let all_have_rows = view.having.is_none() && !can_lose_row && !records_can_fail(view);
+    let all_have_rows = all_have_rows(view, on_error);
     let on_keys = |expr: &Expr| needs_only_keys(view, &unfold(view, expr));
     let mut columns = Vec::from_iter(read().flat_map(Expr::columns));
     columns.sort_unstable();
@@ -238,6 +155,7 @@ fn bucketing(aggregation: &Aggregation, on_error: OnError) -> Bucketing {
     let groups_compose =
         (search.filter.iter().chain(&keys)).all(on_keys) && calls.iter().all(call_composes);
     Bucketing {
+        lists_rows: false,
         top: aggregation.top.clone(),
         key_columns: (all_have_rows && view.shape == Shape::Grouped && read().all(on_keys))
             .then_some(columns),

@@ -64,6 +64,7 @@ impl Family {
                     name: String::new(),
                     ty: compared.ty(),
                     nullable: true,
+                    declared: Default::default(),
                 });
                 let bound = family.direction.place(bound.clone());
                 Some((family, bound))

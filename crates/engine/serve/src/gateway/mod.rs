@@ -3,7 +3,7 @@
 //! | module | holds |
 //! |---|---|
 //! | `select`, `errors` | one-off reads of a view's rows, and of its errors |
-//! | `aggregate` | a one-off aggregate over a view's rows, which the cells compute |
+//! | `aggregate`, `export`, `passes` | a one-off aggregate over a view's rows, and a list of them that is never held whole |
 //! | `standing`, `shared_selection` | subscriptions to a view, advanced together from version to version |
 //! | `lane` | which subscriptions are too costly to share their rounds with the rest |
 //! | `alert`, `audience` | selections that differ only in a threshold, and share one search |
@@ -24,6 +24,7 @@ mod cells;
 mod changes;
 mod compile;
 mod errors;
+mod export;
 mod fair_pool;
 mod held;
 mod inbox;
@@ -32,6 +33,7 @@ mod limit;
 mod links;
 mod missed;
 mod packed;
+mod passes;
 mod quiet;
 mod recording;
 mod select;
@@ -48,6 +50,7 @@ pub use aggregate::aggregate;
 pub use backlogs::Backlogs;
 pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
 pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
+pub use export::{Export, is_export};
 pub use fair_pool::{Account, Claim, FairPool};
 pub use lane::{Lane, Leaver, Presence};
 pub use recording::Recording;

@@ -159,8 +159,8 @@ impl SharedSelection {
     pub fn can_rest(&self) -> bool {
         let is_evicted = self.memory.iter().any(|it| it.account().check().is_err());
         let is_paired = is_shared(&self.successor) || is_shared(&self.predecessor);
-        (self.is_open && !self.has_news && !is_evicted && !is_paired)
-            && !(self.audience.is_empty() || self.audience.has_newcomers())
+        let is_read = !self.audience.is_empty() && !self.audience.has_newcomers();
+        self.is_open && is_read && !(self.has_news || is_evicted || is_paired)
     }
 
     /// Does what cannot be left for ever to one that rests.

@@ -16,6 +16,7 @@ use skewproof_query::{Expr, GroupedCall, Metered, Row, SortKey, SqlError, Value,
 
 use super::group_table::{GroupList, GroupTable};
 use super::parts::PartList;
+use super::row_page::RowPage;
 use super::row_reader::RowReader;
 use super::search::Search;
 
@@ -35,6 +36,8 @@ pub(crate) struct Bucketing {
     pub key_columns: Option<Vec<usize>>,
     /// Whether adding the row that each part would make gives the same as adding its group's row.
     pub parts_compose: bool,
+    /// Whether rows are listed for an [export](crate::Export), instead of being added to buckets.
+    pub lists_rows: bool,
 }
 
 /// One pass of the cells over their entries.
@@ -50,6 +53,7 @@ pub(crate) struct AggregatePass {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct AggregatePage {
     pub buckets: GroupList<CallState>,
+    pub rows: RowPage,
     pub parts: PartList,
     /// About how many parts it has left for later passes. It is zero only if there are none.
     pub parts_left: u64,

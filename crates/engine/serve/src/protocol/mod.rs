@@ -28,6 +28,7 @@ pub(crate) mod key_hash;
 pub(crate) mod key_set;
 pub(crate) mod packed_rows;
 pub(crate) mod parts;
+pub(crate) mod row_page;
 mod row_reader;
 pub(crate) mod search;
 
@@ -156,6 +157,8 @@ pub struct Response {
     pub rows_read: u32,
     /// About how many entries the cell has.
     pub entries: u32,
+    /// That of the page of a pass, so that the next can be asked for before this is opened.
+    pub(crate) rest: Option<u32>,
 }
 
 impl Response {
@@ -163,6 +166,7 @@ impl Response {
         let encode = |answer| postcard::to_stdvec(&answer).expect("its lengths are all known");
         Self {
             rows_read: 0,
+            rest: (outcome.as_ref().ok()).and_then(|answer| answer.aggregated.as_ref()?.rest),
             entries: outcome.as_ref().map_or(0, |answer| answer.entries),
             outcome: outcome.map(|answer| encode(answer).into()),
         }

@@ -11,7 +11,9 @@ use skewproof_aggregate::Group;
 use skewproof_hypercube::Plan;
 use skewproof_join::HeavyPolicy;
 use skewproof_query::{OnError, Row, Selection, Type, Value, View};
-use skewproof_serve::{Cells, Errors, PageLimits, aggregate, group_errors, record_errors};
+use skewproof_serve::{
+    Cells, Errors, Export, PageLimits, aggregate, group_errors, is_export, record_errors,
+};
 
 use crate::model;
 use crate::world::{RANGE_SECONDS, Reader, World, sorted};
@@ -432,6 +434,14 @@ fn check_one_off_reads(
     }
     let sql = query(dice, &world.view);
     let expected = model::answer(&world.selection(&sql), groups).expect(&sql);
+    let selection = world.selection(&sql);
+    if is_export(&selection) {
+        let (mut export, mut rows) = (Export::new(&selection, &world.grid), Vec::new());
+        while let Some(page) = block_on(export.next_page()).expect(&sql) {
+            rows.extend(page.rows().map(Row::from));
+        }
+        assert_eq!(sorted(rows), sorted(expected.clone()), "{context}: {sql}");
+    }
     let rows = world.select(&sql).expect(&sql);
     match ["ORDER", "LIMIT", "OFFSET"]
         .iter()

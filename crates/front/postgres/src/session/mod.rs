@@ -12,10 +12,12 @@ use skewproof_sql::ast;
 
 use self::transaction::Transaction;
 use crate::activity::{Oversight, Signals};
-use crate::command::{Command, CopyFormat, CursorCommand, SavepointCommand};
+use crate::command::{Command, CopyFormat, CursorCommand, SavepointCommand, parse_query};
 use crate::engine::Engine;
 use crate::error::timed_out;
 use crate::own_writes::OwnWrites;
+use crate::parameter::Parameter;
+use crate::plans::Shaped;
 use crate::read::Reading;
 use crate::settings::Settings;
 use crate::write::{self, CopyIn};
@@ -94,7 +96,7 @@ impl Session {
         command.authorise(&self.rights)?;
         self.settings.search_path().check(&command)?;
         self.implicit = match command {
-            Command::Select(_) | Command::Copy(..) if self.transaction.is_none() => {
+            _ if command.is_query() && self.transaction.is_none() => {
                 let defaults = Some(self.defaults()).filter(Transaction::is_repeatable);
                 self.implicit.take().or(defaults.map(|it| it.reading))
             }
@@ -143,8 +145,16 @@ impl Session {
         let done = |tag: &str| Outcome::Done(tag.to_owned());
         Ok(match command {
             Command::Empty => Outcome::Empty,
-            Command::Select(query) => Outcome::Rows(self.select(query).await?),
-            Command::Copy(query, format) => Outcome::Copy(self.select(query).await?, format),
+            Command::Select(query, shaped) => {
+                Outcome::Rows(self.select(query, shaped, true).await?)
+            }
+            Command::Familiar(shaped, sql, parameters) => {
+                Outcome::Rows(self.select_familiar(shaped, &sql, &parameters).await?)
+            }
+            Command::Gather(query) => Outcome::Rows(self.select(query, None, false).await?),
+            Command::Copy(query, format) => {
+                Outcome::Copy(self.select(query, None, true).await?, format)
+            }
             Command::Subscribe(query, every) => {
                 self.require_no_changes("SUBSCRIBE")?;
                 let subscribing = Subscribing::begin(&self.client, &self.user, every).await?;
@@ -242,7 +252,7 @@ impl Session {
     pub async fn describe(&self, command: Command) -> Result<Option<Vec<Column>>, SqlError> {
         command.authorise(&self.rights)?;
         Ok(Some(match command {
-            Command::Select(mut query) => {
+            Command::Select(mut query, _) => {
                 let signals = Signals::extract(&mut query);
                 let mut columns = self.reading().describe(&query, &self.settings).await?;
                 signals.describe(&mut columns);
@@ -259,7 +269,7 @@ impl Session {
     pub async fn infer(&self, command: &Command) -> Result<Vec<(usize, Type)>, SqlError> {
         command.authorise(&self.rights)?;
         match command {
-            Command::Select(query) | Command::Cursor(CursorCommand::Declare { query, .. }) => {
+            Command::Select(query, _) | Command::Cursor(CursorCommand::Declare { query, .. }) => {
                 let mut query = query.clone();
                 Signals::extract(&mut query);
                 self.reading().infer(&query, &self.settings).await
@@ -271,8 +281,40 @@ impl Session {
         }
     }
 
-    async fn select(&self, mut query: Box<ast::Query>) -> Result<ResultSet, SqlError> {
+    /// Whether the plan of a query like this one is remembered.
+    pub fn knows(&self, shaped: &Shaped) -> bool {
+        self.engine.plans().knows(shaped)
+    }
+
+    async fn select_familiar(
+        &self,
+        shaped: Shaped,
+        sql: &str,
+        parameters: &[Parameter],
+    ) -> Result<ResultSet, SqlError> {
+        if let Some(result) = (self
+            .reading()
+            .select_again(&shaped, &self.settings, &self.engine))
+        .await?
+        {
+            return Ok(result);
+        }
+        let mut query = parse_query(sql)?;
+        parameter::substitute(&mut query, parameters)?;
+        Box::pin(self.select(query, Some(shaped), true)).await
+    }
+
+    async fn select(
+        &self,
+        mut query: Box<ast::Query>,
+        shaped: Option<Shaped>,
+        may_flow: bool,
+    ) -> Result<ResultSet, SqlError> {
         let (signals, reading) = (Signals::extract(&mut query), self.reading());
+        if may_flow && signals.is_empty() {
+            return (reading.select_flowing(&query, shaped.as_ref(), &self.settings, &self.engine))
+                .await;
+        }
         let mut result = reading.select(&query, &self.settings, &self.engine).await?;
         (signals.send(&mut result, &self.client, &self.settings.oversight)).await?;
         Ok(result)

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use pgwire::messages::response::{
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
 use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration};
-use skewproof_query::{Column, Row, SessionZone, SqlError};
+use skewproof_query::{SessionZone, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};
 
@@ -25,10 +26,11 @@ use crate::activity::Oversight;
 use crate::command::Command;
 use crate::engine::Engine;
 use crate::error::timed_out;
+use crate::plans::Shaped;
 use crate::session::{Outcome, Session};
 use crate::settings::{Settings, TIME_ZONE};
 use crate::subscribe::TREE_PER_SELECTION;
-use crate::tree_size;
+use crate::{ResultSet, tree_size};
 
 /// A read that has run this long is given up if its client goes. A shorter one is answered even to
 /// a client that has closed its own half of the connection.
@@ -287,7 +289,15 @@ impl Connection {
     async fn query(&mut self, sql: &str) -> Result<(), Failure> {
         report::statement_began(&self.registration, report::listed_text(sql));
         self.named.deallocate(Some(""));
-        let mut commands = VecDeque::from(Command::parse(sql)?);
+        let mut commands = match Shaped::of(sql, &[]) {
+            Some(shaped) if self.session.knows(&shaped) => {
+                VecDeque::from([Command::Familiar(shaped, sql.into(), Vec::new())])
+            }
+            mut shaped => (Command::parse(sql)?
+                .into_iter()
+                .map(|it| it.shaped(shaped.take())))
+            .collect(),
+        };
         while let Some(command) = commands.pop_front() {
             self.session.is_last = commands.is_empty();
             let outcome = self.run_before(command.with(&[])?, &commands).await?;
@@ -348,7 +358,7 @@ impl Connection {
         if matches!(command, Command::Commit | Command::Rollback) {
             self.named.close_portals();
         }
-        let is_read = matches!(command, Command::Select(_) | Command::Copy(..));
+        let is_read = command.is_query();
         let abandoned = async {
             tokio::time::sleep(CLIENT_CHECK_DELAY).await;
             self.socket.closed().await;
@@ -369,42 +379,11 @@ impl Connection {
                 return Ok(());
             }
             Outcome::Done(tag) => tag,
-            Outcome::Rows(table) => {
-                send_rows(
-                    socket,
-                    &table.rows,
-                    &table.columns,
-                    &Formats::default(),
-                    zone,
-                )
-                .await?;
-                format!("SELECT {}", table.rows.len())
-            }
-            Outcome::Fetched(table) => {
-                send_rows(
-                    socket,
-                    &table.rows,
-                    &table.columns,
-                    &Formats::default(),
-                    zone,
-                )
-                .await?;
-                format!("FETCH {}", table.rows.len())
-            }
-            Outcome::Shown(table) => {
-                send_rows(
-                    socket,
-                    &table.rows,
-                    &table.columns,
-                    &Formats::default(),
-                    zone,
-                )
-                .await?;
-                "SHOW".into()
-            }
+            Outcome::Rows(table) => format!("SELECT {}", send_all(socket, table, zone).await?),
+            Outcome::Fetched(table) => format!("FETCH {}", send_all(socket, table, zone).await?),
+            Outcome::Shown(table) => send_all(socket, table, zone).await.map(|_| "SHOW".into())?,
             Outcome::Copy(table, format) => {
-                copy::table(socket, &table, &format, zone).await?;
-                format!("COPY {}", table.rows.len())
+                format!("COPY {}", copy::table(socket, table, &format, zone).await?)
             }
             Outcome::CopyIn(copy) => {
                 let limit = self.session.settings.statement_timeout();
@@ -426,18 +405,29 @@ impl Connection {
     }
 }
 
+/// Sends every row as text, and returns their number.
+async fn send_all(
+    socket: &mut Socket,
+    mut table: ResultSet,
+    zone: &SessionZone,
+) -> Result<usize, Failure> {
+    Ok(
+        send_rows(socket, &mut table, 0..usize::MAX, &Formats::default(), zone)
+            .await?
+            .0,
+    )
+}
+
+/// [`Socket::send_rows`], as DataRows.
 pub(super) async fn send_rows(
     socket: &mut Socket,
-    rows: &[Row],
-    columns: &[Column],
+    table: &mut ResultSet,
+    wanted: Range<usize>,
     formats: &Formats,
     zone: &SessionZone,
-) -> io::Result<()> {
-    for row in rows {
-        socket.send_with(b'D', |out| {
-            values::write_row(row, columns, formats, zone, out)
-        });
-        socket.flush_if_full().await?;
-    }
-    Ok(())
+) -> Result<(usize, bool), Failure> {
+    let sending = socket.send_rows(b'D', table, wanted, |row, columns, out| {
+        values::write_row(row, columns, formats, zone, out)
+    });
+    sending.await
 }

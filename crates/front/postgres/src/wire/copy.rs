@@ -19,10 +19,10 @@ const MAX_SHARED_BYTES: usize = 1 << 20;
 
 pub(super) async fn table(
     socket: &mut Socket,
-    table: &ResultSet,
+    mut table: ResultSet,
     format: &CopyFormat,
     zone: &SessionZone,
-) -> Result<(), Failure> {
+) -> Result<usize, Failure> {
     begin(socket, table.columns.len());
     if format.header {
         let names: Vec<Value> = table
@@ -32,14 +32,12 @@ pub(super) async fn table(
             .collect();
         socket.send_with(b'd', |out| write_line(&names, format, out));
     }
-    for row in &table.rows {
-        socket.send_with(b'd', |out| {
-            write_line(printed(row, &table.columns, zone), format, out)
-        });
-        socket.flush_if_full().await?;
-    }
+    let sending = socket.send_rows(b'd', &mut table, 0..usize::MAX, |row, columns, out| {
+        write_line(printed(row, columns, zone), format, out)
+    });
+    let (count, _) = sending.await?;
     socket.send(CopyDone::new());
-    Ok(())
+    Ok(count)
 }
 
 /// Sends each version with one write, until something fails. While a write waits for the client,

@@ -19,7 +19,7 @@ impl Connection {
                     let message = "DECLARE CURSOR can only be used in transaction blocks";
                     return Err(SqlError::new("25P01", message));
                 }
-                let Outcome::Rows(table) = self.run_in_session(Command::Select(query)).await?
+                let Outcome::Rows(table) = self.run_in_session(Command::Gather(query)).await?
                 else {
                     return Err(SqlError::internal("a query gave no rows"));
                 };

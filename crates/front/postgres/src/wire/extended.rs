@@ -355,6 +355,7 @@ impl Connection {
         let bound = (prepared.parsed).bind(
             parameters.collect::<Result<_, _>>()?,
             prepared.copied_bytes(&bind),
+            &self.session,
         )?;
         let arguments = bind.arguments.iter().flatten();
         let own_bytes = bind.portal.len() + arguments.map(|value| value.len()).sum::<usize>();
@@ -488,25 +489,20 @@ impl Connection {
             return Err(SqlError::new("55000", format!("portal \"{name}\" cannot be run")).into());
         };
         portal.expected.check(&table.columns)?;
-        let unsent = &table.rows[*sent..];
-        let rows = &unsent[..unsent.len().min(row_limit.unwrap_or(usize::MAX))];
-        *sent += rows.len();
-        let zone = self.session.settings.zone();
-        send_rows(
-            &mut self.socket,
-            rows,
-            &table.columns,
-            &portal.formats,
-            &zone,
-        )
-        .await?;
-        if *sent < table.rows.len() {
+        let (wanted, zone) = (
+            *sent..row_limit.map_or(usize::MAX, |it| *sent + it),
+            self.session.settings.zone(),
+        );
+        let (count, has_more) =
+            send_rows(&mut self.socket, table, wanted, &portal.formats, &zone).await?;
+        *sent += count;
+        if has_more {
             self.socket.send(PortalSuspended::new());
         } else if *verb == "SHOW" {
             self.socket.send(CommandComplete::new("SHOW".into()));
         } else {
             self.socket
-                .send(CommandComplete::new(format!("{verb} {}", rows.len())));
+                .send(CommandComplete::new(format!("{verb} {count}")));
         }
         Ok(())
     }

@@ -5,16 +5,19 @@
 //! Likewise nothing leaves the input buffer until a whole message is there.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
-use skewproof_query::SqlError;
+use skewproof_query::{Column, SqlError, Value};
 use skewproof_security::Acceptor;
 use skewproof_serve::{Account, Claim};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
+use super::Failure;
 use super::expected::CHANGED_RESULT;
+use crate::ResultSet;
 
 const GREETING_LIMIT_BYTES: usize = 10_000;
 const MESSAGE_LIMIT_BYTES: usize = 16 << 20;
@@ -144,6 +147,41 @@ impl Socket {
     /// Sends a message whose body is written in place, which saves an allocation for each row.
     pub fn send_with(&mut self, tag: u8, write_body: impl FnOnce(&mut BytesMut)) {
         put_message(tag, &mut self.output, write_body);
+    }
+
+    /// Sends a message for each row in `wanted`, which must start at the first that is unsent. Returns
+    /// how many there were, and whether more are left.
+    pub async fn send_rows(
+        &mut self,
+        tag: u8,
+        table: &mut ResultSet,
+        wanted: Range<usize>,
+        write_body: impl Fn(&[Value], &[Column], &mut BytesMut),
+    ) -> Result<(usize, bool), Failure> {
+        let mut count = 0;
+        let Some(flow) = &mut table.flow else {
+            for row in &table.rows[wanted.start..wanted.end.min(table.rows.len())] {
+                self.send_with(tag, |out| write_body(row, &table.columns, out));
+                self.flush_if_full().await?;
+                count += 1;
+            }
+            return Ok((count, wanted.end < table.rows.len()));
+        };
+        while flow.has_row().await? {
+            if count == wanted.len() {
+                return Ok((count, true));
+            }
+            while count < wanted.len()
+                && !self.is_full()
+                && let Some(row) = flow.take_row()
+            {
+                self.send_with(tag, |out| write_body(row, &table.columns, out));
+                count += 1;
+            }
+            self.flush_if_full().await?;
+            tokio::task::yield_now().await;
+        }
+        Ok((count, false))
     }
 
     /// Sends whole messages that [`put_message`] made.

@@ -11,6 +11,8 @@ use skewproof_query::SqlError;
 
 use crate::command::Command;
 use crate::parameter::Parameter;
+use crate::plans::Shaped;
+use crate::session::Session;
 
 /// The most text whose trees a process keeps for statements, and again for portals.
 const MAX_TEXT_BYTES: usize = 4 << 20;
@@ -67,8 +69,18 @@ impl Parsed {
     }
 
     /// `copied_bytes` is the length of the parameters, counting each use.
-    pub fn bind(&self, parameters: Vec<Parameter>, copied_bytes: usize) -> Result<Bound, SqlError> {
-        let command = self.command()?.into_owned().with(&parameters)?;
+    pub fn bind(
+        &self,
+        parameters: Vec<Parameter>,
+        copied_bytes: usize,
+        session: &Session,
+    ) -> Result<Bound, SqlError> {
+        let command = match Shaped::of(&self.sql, &parameters) {
+            Some(shaped) if session.knows(&shaped) => {
+                Command::Familiar(shaped, self.sql.clone(), parameters.clone())
+            }
+            shaped => (self.command()?.into_owned().with(&parameters)?).shaped(shaped),
+        };
         let text_bytes = self.sql.len() + copied_bytes / TREE_PER_TEXT;
         Ok(Bound(match Room::take(&PORTALS, text_bytes) {
             Some(room) => Form::Tree {
@@ -78,7 +90,7 @@ impl Parsed {
             None => Form::Text {
                 sql: self.sql.clone(),
                 parameters,
-                is_select: matches!(command, Command::Select(_)),
+                is_select: command.is_select(),
             },
         }))
     }
@@ -102,7 +114,7 @@ enum Form {
 impl Bound {
     pub fn is_select(&self) -> bool {
         match &self.0 {
-            Form::Tree { command, .. } => matches!(command, Command::Select(_)),
+            Form::Tree { command, .. } => command.is_select(),
             Form::Text { is_select, .. } => *is_select,
         }
     }

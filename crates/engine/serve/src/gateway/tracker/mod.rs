@@ -424,10 +424,9 @@ impl Tracker {
                 .take(self.depth)
                 .take_while(is_in_reach),
         );
-        let Some(last) = rows
-            .last()
-            .filter(|_| self.has_settled && rows.len() >= wanted(&self.selection))
-        else {
+        let Some(last) = rows.last().filter(|_| {
+            self.has_settled && rows.len() >= wanted(&self.selection).max(self.depth / 5 * 2)
+        }) else {
             return false;
         };
         let command = WatchCommand::Loosen(Arc::new(last.rank.clone()), self.depth);
