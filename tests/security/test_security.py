@@ -22,7 +22,7 @@ CREATE STREAM sales (n INT); CREATE STREAM "Sales" (n INT); CREATE STREAM wages 
 CREATE MATERIALIZED VIEW total AS SELECT COUNT(*) AS records FROM sales;
 """
 SUBSCRIBE = "/v1/subscribe?sql=" + quote("SELECT * FROM total")
-READS = [("GET", SUBSCRIBE), ("GET", "/v1/status"), ("GET", "/metrics"), ("POST", "/v1/sql")]
+READS = [("GET", SUBSCRIBE), ("POST", "/v1/subscribe"), ("GET", "/v1/status"), ("GET", "/metrics"), ("POST", "/v1/sql")]
 RECORD = ndjson([{"n": 1}])
 TLS_REQUEST = struct.pack("!ii", 8, 80877103)
 LOG_GREETING = b"skewproof log 2\n"
