@@ -1,5 +1,7 @@
 """A large read without an order flows to its client, and is never whole in the gateway."""
 
+import contextlib
+
 import pyarrow as pa
 import pytest
 from psycopg import errors
@@ -40,8 +42,8 @@ def test_both_protocols_give_every_row_and_their_count(cluster, binary):
 
 def test_the_first_rows_come_before_the_last_are_read(cluster):
     with cluster.connect() as db:
-        # Cells read their oldest rows last.
-        rows = db.cursor().stream(WIDE.replace(" n,", " 1 / k,"))
+        (last, _, _) = db.execute(WIDE).fetchall()[-1]
+        rows = db.cursor().stream(WIDE.replace(" n,", f" 1 / (k - {last}),"))
         next(rows)
         with pytest.raises(errors.DivisionByZero):
             list(rows)
@@ -59,11 +61,11 @@ def test_an_export_can_be_cancelled(cluster):
 
 
 def test_an_export_that_loses_its_workers_is_whole_or_fails(cluster):
-    with cluster.connect() as db:
-        keys = (k for k, _, _ in db.cursor().stream(WIDE))
+    with cluster.connect() as db, contextlib.closing(db.cursor().stream(WIDE)) as rows:
+        keys = (k for k, _, _ in rows)
         first = next(keys)
         for worker in cluster.nodes("worker"):
-            cluster.kill(worker["name"])
+            cluster.kill(worker["id"])
         try:
             assert sorted([first, *keys]) == list(range(ROWS))
         except errors.SerializationFailure:

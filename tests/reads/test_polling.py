@@ -64,6 +64,7 @@ def test_a_kept_read_gives_what_a_plain_one_does_after_every_write(cluster, peak
         "SELECT count(*) FROM peaks",
         "SELECT count(*), sum(n), min(cpu) FROM peaks WHERE job = 3",
         "SELECT count(*), sum(n), min(cpu) FROM peaks WHERE job = 99",
+        *(f"SELECT job % 3, sum(n) FROM peaks WHERE machine % 10 = {zone} GROUP BY 1 ORDER BY 1" for zone in range(11)),
         "SELECT job, avg(cpu), count(*) FILTER (WHERE n > 2) FROM peaks WHERE cpu > 50.5 GROUP BY 1 ORDER BY 2 DESC LIMIT 3",
         "SELECT machine % 4, count(DISTINCT job) FROM peaks GROUP BY 1 HAVING count(DISTINCT job) > 1 ORDER BY 1",
         "SELECT date_trunc('hour', minute), sum(n) FROM minutes GROUP BY 1 ORDER BY 1",

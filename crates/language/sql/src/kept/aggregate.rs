@@ -2,7 +2,7 @@
 //!
 //! Two kinds of condition are left for the reader of that view to apply. One that reads only the
 //! aggregate's keys, such as a range of times that moves, picks whole groups. So does
-//! `column = constant`, once the column is one more key. Either way the groups that remain have
+//! `expression = constant`, once that is one more key. Either way the groups that remain have
 //! exactly the rows that they had, so they have the same values.
 
 use std::sync::Arc;
@@ -145,6 +145,17 @@ fn has_loose_equality(ty: Type) -> bool {
         )
 }
 
+/// What a condition sets equal to a constant, if that is harmless to compute for every row.
+fn fixed_by(condition: &Expr) -> Option<&Expr> {
+    match condition.equated()? {
+        (fixed, Expr::Literal(value, ty)) | (Expr::Literal(value, ty), fixed) => {
+            let is_harmless = fixed.is_cheap() && !fixed.can_fail();
+            (fixed.ty() == *ty && !value.is_null() && is_harmless).then_some(fixed)
+        }
+        _ => None,
+    }
+}
+
 /// `expr` over `keys`, if it reads no column except through them, and is the same for all of a group's rows.
 fn over_keys(expr: &Expr, keys: &[Expr]) -> Option<Expr> {
     match (keys.iter().position(|key| key == expr), expr) {
@@ -181,18 +192,16 @@ impl<'a> KeptAggregate<'a> {
         {
             return None;
         }
-        let fixed = grouping.conditions.iter().filter_map(Expr::as_equality);
-        let mut fixed = Vec::from_iter(fixed.map(|(column, _)| column));
-        fixed.sort_unstable();
-        for column in fixed {
-            let key = Expr::Column(column, view.columns[column].ty);
-            if is_liftable(key.ty()) && !grouping.keys.contains(&key) {
-                grouping.keys.push(key);
+        let mut fixed = Vec::from_iter(grouping.conditions.iter().filter_map(fixed_by));
+        fixed.sort_by_key(|key| key.columns());
+        for key in fixed {
+            if is_liftable(key.ty()) && !grouping.keys.contains(key) {
+                grouping.keys.push(key.clone());
             }
         }
         let mut conditions = Vec::new();
         grouping.conditions.retain(|condition| {
-            let is_lifted = condition.as_equality().is_some();
+            let is_lifted = fixed_by(condition).is_some();
             // Without a key of its own, a reader could be left with several groups to add up.
             let keys = match is_lifted {
                 true => &grouping.keys[..],
