@@ -10,13 +10,14 @@ from support.harness import ARROW, Cluster, arrow
 
 ROWS = 60_000
 # That is 120 MB in all, which is more than any socket buffers.
-WIDE = f"SELECT k, n, k::text || '{'x' * 2000}' FROM v"
+WIDE = "SELECT k, n, note FROM v"
 
 
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     with Cluster(tmp_path_factory.mktemp("exports")) as cluster:
-        cluster.sql("CREATE STREAM s (k BIGINT); CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n FROM s GROUP BY k")
+        cluster.sql("CREATE STREAM s (k BIGINT)")
+        cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n, '{'x' * 2000}' AS note FROM s GROUP BY k")
         cluster.produce("s", "first", 0, arrow(pa.table({"k": range(ROWS)})), ARROW)
         cluster.await_rows("SELECT count(*) FROM v", [(ROWS,)])
         yield cluster

@@ -187,8 +187,7 @@ impl Trial {
         self.producers.preload().await?;
         self.await_visible(&self.scheduled(self.feed.settings().live_from))
             .await?;
-        let dashboards =
-            Dashboards::open(self, args.dashboards as usize, args.crowd)?;
+        let dashboards = Dashboards::open(self, args.dashboards as usize, args.crowd)?;
         until("the dashboards did not open", || dashboards.have_reached(0)).await?;
         let engineers = Engineers::start(self);
         engineers
