@@ -41,7 +41,7 @@ def cost(name, processes):
 
 
 def point_reads(name, url, processes):
-    script = f"\\set k random(0, {ROWS - 1})\nSELECT k, n, most FROM v WHERE k = :k"
+    script = f"\\set k random(0, {ROWS - 1})\nSELECT k, n, most FROM v WHERE k = :k;\n"
     for mode in ["simple", "prepared"]:
         with cost(f"{name}, {mode} point reads", processes) as counts:
             command = [PROGRAMS / "pgbench", "-n", "-f-", f"-M{mode}", f"-c{CLIENTS}", "-j2", f"-T{SECONDS}", url]
