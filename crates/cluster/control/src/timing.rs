@@ -342,6 +342,9 @@ pub const GATEWAY_CALL_DEADLINE: Duration = Duration::from_secs(2);
 /// The least time between the markers by which a gateway confirms records' streams. It bounds the
 /// load that ingest puts on the control log.
 pub const CONFIRMATION_SPACING: Duration = Duration::from_millis(10);
+/// For this long after a marker, reads only ask where the log ends, if it can tell. Each marker wakes
+/// every node, but only a marker shows that the log still takes entries.
+pub const MARKER_INTERVAL: Duration = Duration::from_millis(500);
 /// What is kept for a read is dropped once nobody has asked for it for this long. It is more than a
 /// minute, which is a common time between a dashboard's refreshes.
 pub const KEPT_FOR: Duration = Duration::from_secs(90);

@@ -115,6 +115,22 @@ impl Control {
         }
     }
 
+    /// Does the work of a marker without appending one, by asking where the log ends and reading up to
+    /// there. Returns `false` if the log cannot tell for certain, or seems to have been shortened.
+    pub async fn read_to_end(&self) -> bool {
+        if !self.log.is_end_certain() {
+            return false;
+        }
+        let known = self.state().mark.offset;
+        match self.log.bounds(Partition::CONTROL).await {
+            Ok(held) if held.end >= known => {
+                self.until(|state| state.mark.offset >= held.end).await;
+                true
+            }
+            _ => false,
+        }
+    }
+
     pub(crate) async fn keep_appending(&self, entry: Entry) -> std::convert::Infallible {
         loop {
             let appended = self.append(&entry).await;

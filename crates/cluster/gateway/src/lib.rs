@@ -16,6 +16,8 @@
 //! was in the log by then, so it precedes the marker, and this read gets V or a later version. The
 //! argument needs no clock and no leader. Reads that are waiting at the same time share one marker,
 //! but a read never uses a marker that was appended before the read began.
+//!
+//! If the log can say for certain where it ends, that end serves as a marker does, and nothing is appended.
 
 mod backlog;
 mod backoff;
@@ -266,11 +268,17 @@ impl Client {
         // no answer, and would be appended again only after a timeout.
         let control = &self.0.control;
         (control.until(|state| state.mark.offset > 0 || state.halted.is_some())).await;
-        let mut waiting = Vec::new();
+        let (mut waiting, mut marker_due) = (Vec::new(), Instant::now());
         while requests.recv_many(&mut waiting, MAX_WAITING).await > 0 {
             let started = Instant::now();
-            // A marker is never refused, and a reader that has given up needs no answer.
-            let _ = self.0.control.command(Command::Marker).await;
+            let may_ask = spacing.is_zero() && started < marker_due;
+            let asking = timeout(timing::MARKER_INTERVAL, control.read_to_end());
+            if !(may_ask && asking.await == Ok(true)) {
+                // A marker is never refused.
+                let _ = control.command(Command::Marker).await;
+                marker_due = started + timing::MARKER_INTERVAL;
+            }
+            // A reader that has given up needs no answer.
             for reader in waiting.drain(..) {
                 let _ = reader.send(());
             }

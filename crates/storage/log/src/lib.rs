@@ -74,6 +74,11 @@ pub trait Log: Send + Sync {
         false
     }
 
+    /// Whether the control partition's [`bounds`](Log::bounds) always include every entry that anybody has read.
+    fn is_end_certain(&self) -> bool {
+        false
+    }
+
     /// A broker that leads a partition, although this process has long had no answer from it.
     fn lost_leader(&self) -> Option<i32> {
         None

@@ -171,6 +171,10 @@ impl Log for Client {
         self.label.partitions.of(topic)
     }
 
+    fn is_end_certain(&self) -> bool {
+        true
+    }
+
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         check_size(&bytes, self.max_entry_bytes())?;
         let request = Request::Append {

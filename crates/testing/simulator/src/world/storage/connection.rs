@@ -48,6 +48,11 @@ impl Log for Connection {
         self.storage.partitions.of(topic)
     }
 
+    /// So some gateways read as on the embedded log, and others as on Kafka.
+    fn is_end_certain(&self) -> bool {
+        self.node.ends_with('1')
+    }
+
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
         let Self { storage, .. } = self;
         let (random, health) = (&storage.random, lock(&storage.state).health);
