@@ -42,6 +42,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Reminders that wait until they matter](reminder-slack.md): whether the main job had slowed down, where its CPU time goes, and why a top-N by a count grew dearer with age.
 - [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
 - [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.
+- [Many readers](many-readers.md): subscriptions that rest, alerts that ride, margins for near-ties, reads without markers, and exports.
 - [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
 - [Counts and sums that outgrow their types](large-numbers.md): weights of 192 bits, overflows that spoil one value, and counts of 38 digits.
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.

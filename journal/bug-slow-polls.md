@@ -19,7 +19,8 @@ The benchmark was not run again at its full size, so other causes may remain the
 ## Polls
 
 **The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
-ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. They would have to share one scan, or be refused, and neither has been tried.
+ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. Those that differ only in a constant that an expression equals, as the test's do, now share one hidden view.
+But each is run plainly until that is built. Others would have to share one scan, or be refused, and neither has been tried.
 
 **The test.** `test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber` in [`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py), which is expected to fail.
 Its pollers waited up to 11.5 s on a busy host, while its subscriber stayed fresh.

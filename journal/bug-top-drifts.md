@@ -17,9 +17,11 @@ On one host it began after 13 minutes.
 [asks for its groups' memory](../crates/engine/serve/src/gateway/warming.rs) a batch ahead. Neither can change an answer. With 88,000 groups in nine cells, a version cost
 the gateway's thread 0.35 s instead of 0.9, in a build with assertions.
 
-**What is left.** A round over the crowd still takes 0.5 to 0.9 s, so the top 50 is about 1.5 s stale. [A stall of a second in the whole cluster](bug-periodic-stalls.md) then takes it past 2 s.
+**Margins.** A crowd's groups are [no longer followed](many-readers.md#near-ties), unless they tie exactly. The rest of this page is from before that, and the whole run has not been repeated.
+
+**What was left.** A round over the crowd still takes 0.5 to 0.9 s, so the top 50 is about 1.5 s stale. [A stall of a second in the whole cluster](bug-periodic-stalls.md) then takes it past 2 s.
 The work is still in proportion to the crowd. We rejected two cures on paper. A precision of 128 leaves up to 75,000 suspects in a model of the feed, and would announce most changes of a young view.
-Sending only the scores of a crowd's parts needs a second kind of following in the protocol. That is the next thing to try.
+Sending only the scores of a crowd's parts needs a second kind of following in the protocol.
 
 **The tests.** Two tests in [`crowds.rs`](../crates/engine/serve/tests/reads/crowds.rs) count the round trips and check that no version is skipped. Both fail without the fix. No test measures the cache misses.
 [`test_known_issues_full_size.py`](../tests/known_issues/test_known_issues_full_size.py) is the whole run, and is still expected to fail. It is too large for `scripts/test`, which skips it.

@@ -42,6 +42,11 @@ def bench(tmp_path, *flags):
     return report
 
 
+def test_bench_checks_a_paced_crowd(tmp_path):
+    report = bench(tmp_path, "--rate", 10000, "--subscribers", 400, "--paced", "true")
+    assert report["checks"][-1]["subscribers_compared"] > 200
+
+
 def test_bench_compares_as_many_rows_as_it_is_asked_to(tmp_path):
     report = bench(tmp_path, "--rate", 50000, "--check-rows", 8000)
     end = report["checks"][-1]

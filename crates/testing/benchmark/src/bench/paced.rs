@@ -43,6 +43,7 @@ pub async fn subscribe(
         kind: member.kind(),
         queries: Vec::new(),
         receipts: Vec::new(),
+        shown: Default::default(),
     }));
     loop {
         let cue = *cues.borrow_and_update();
