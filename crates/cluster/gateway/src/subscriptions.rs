@@ -168,6 +168,10 @@ fn is_whole(state: &ControlState, view: &View) -> bool {
     grid.is_some_and(|grid| state.layout.is_readable(grid))
 }
 
+fn has_moved(state: &ControlState, asked: &Selection, from: Provider) -> bool {
+    Provider::of(state, asked.view.id) != from || state.catalog.successor(&asked.view).is_some()
+}
+
 impl Target {
     async fn follow(mut self, client: Client, mut requests: UnboundedReceiver<Subscribe>) {
         // The last version published. Cells keep it, so that they can say what has changed since.
@@ -314,7 +318,12 @@ impl Target {
             }
             return;
         };
-        *checked = None;
+        checked.take_if(|state| match &request {
+            Subscribe::ToView(provider, _, _, new) => new
+                .asked()
+                .is_none_or(|asked| has_moved(state, asked, *provider)),
+            _ => true,
+        });
         match request {
             Subscribe::ToView(provider, _, selection, new) => match moved.lane_of(&selection) {
                 Some(lane) => client.send(Subscribe::ToView(provider, lane, selection, new)),
@@ -366,11 +375,8 @@ impl Target {
                 .replace(state.clone())
                 .is_none_or(|checked| !checked.has_same_views(state))
         {
-            let has_moved = |asked: &Selection| {
-                Provider::of(state, asked.view.id) != *provider
-                    || state.catalog.successor(&asked.view).is_some()
-            };
-            (standing.release(has_moved).into_iter()).for_each(|it| client.place(it));
+            let moving = standing.release(|asked| has_moved(state, asked, *provider));
+            moving.into_iter().for_each(|it| client.place(it));
         }
     }
 

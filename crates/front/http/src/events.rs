@@ -40,6 +40,10 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUERIES: usize = 10_000;
 const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
 
+/// Lets one request begin to compile in each turn of the scheduler. So when thousands reconnect
+/// together, they queue here, and not in front of the gateway's other tasks.
+static TURNSTILE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct OneQuery {
@@ -114,6 +118,10 @@ async fn respond(
         Subscribing::begin(client, user, every).await?,
         VecDeque::new(),
     );
+    if queries.len() > 1 {
+        let _turn = TURNSTILE.lock().await;
+        tokio::task::yield_now().await;
+    }
     for (index, sql) in queries {
         let feed = Feed::start(&subscribing, index, &sql).await;
         feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
