@@ -54,6 +54,10 @@ impl Log for Renumbered {
         self.log.may_garble_offsets()
     }
 
+    fn is_end_certain(&self) -> bool {
+        self.log.is_end_certain()
+    }
+
     fn lost_leader(&self) -> Option<i32> {
         self.log.lost_leader()
     }
