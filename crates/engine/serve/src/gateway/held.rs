@@ -117,6 +117,10 @@ impl Held {
         }
     }
 
+    pub fn has_packed_from(&self, is_meant: impl Fn(CellIndex) -> bool) -> bool {
+        self.packed.cells().any(is_meant)
+    }
+
     /// Forgets the packed rows that came from some cells.
     pub fn forget_packed(&mut self, is_gone: impl Fn(CellIndex) -> bool) {
         let mut packed = std::mem::take(&mut self.packed);

@@ -50,6 +50,11 @@ impl Packed {
         self.records.iter().map(|record| record.split().1)
     }
 
+    /// The cell of each row.
+    pub fn cells(&self) -> impl Iterator<Item = CellIndex> {
+        self.records.iter().map(|record| record.cell as CellIndex)
+    }
+
     /// Takes in a cell's report. `note` is shown each row that comes, with 1, and each that goes, with -1.
     pub fn update(&mut self, cell: CellIndex, news: &PackedRows, mut note: impl FnMut(&[u8], i64)) {
         for (bytes, key_length) in news.iter() {
@@ -64,6 +69,8 @@ impl Packed {
             let is_it = |it: &Record| it.hash == hash && it.split().0 == key;
             let old = match (self.records.entry(hash, is_it, |it| it.hash), row) {
                 (Entry::Occupied(held), _) if *held.get().bytes == *bytes => continue,
+                // The cell that a group has moved from may answer after the one that it has moved to.
+                (Entry::Occupied(held), []) if held.get().cell != cell as u32 => continue,
                 (Entry::Occupied(held), []) => Some(held.remove().0),
                 (Entry::Occupied(held), _) => Some(std::mem::replace(held.into_mut(), new())),
                 (Entry::Vacant(_), []) => None,

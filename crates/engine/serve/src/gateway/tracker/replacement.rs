@@ -4,7 +4,7 @@
 //! lay in is then replaced, or sheds the group and shows its watches whatever is left of it as a change.
 //! All else that a kept cell has reported still holds, and any rows that it gains are ordinary changes.
 //! So it is enough to forget the moved groups and what the replaced cells said, and to open the search in
-//! the new cells.
+//! the new cells. Packed rows and margins are not mended in that way: a search that has them is opened again.
 
 use skewproof_hypercube::Plan;
 
@@ -25,7 +25,10 @@ impl Tracker {
             disturbed,
         } = replacement;
         let (new, kept): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| replaced[**cell]);
-        if self.reach(old_plan) != self.reach(links.plan()) {
+        let sheds = |cell: usize| disturbed[cell] && !replaced[cell];
+        let cannot_mend = kept.iter().any(|cell| sheds(*cell))
+            && (!self.tally.margins.is_empty() || self.held.has_packed_from(sheds));
+        if cannot_mend || self.reach(old_plan) != self.reach(links.plan()) {
             links.send(&kept, self.id, &WatchCommand::Close);
             self.open(links);
             return true;
