@@ -185,10 +185,7 @@ impl Target {
         let mut backoff = Backoff::default();
         let view_name = self.view().map(|view| view.name.clone());
         let pinned = self.pinned();
-        let lane = match self {
-            Self::View { lane, .. } => lane,
-            Self::Producers(_) => lanes::SHARED,
-        };
+        let lane = self.lane();
         loop {
             let idle = self.is_idle();
             (published, later) = (published.filter(|_| !idle), later.filter(|_| !idle));
@@ -390,6 +387,13 @@ impl Target {
     fn pinned(&self) -> Pinned {
         self.view()
             .map_or(Pinned::Input, |view| Pinned::View(view.id))
+    }
+
+    fn lane(&self) -> usize {
+        match self {
+            Self::View { lane, .. } => *lane,
+            Self::Producers(_) => lanes::SHARED,
+        }
     }
 
     fn is_idle(&self) -> bool {
