@@ -6,12 +6,14 @@ Costs are the CPU time of all the servers' processes, and leave out the clients'
 """
 
 import contextlib
+import io
 import os
 import re
 import subprocess
 import sys
 import tempfile
 import time
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -21,18 +23,20 @@ from support.harness import ARROW, Cluster, arrow
 from support.postgres import PROGRAMS, Postgres
 
 ROWS, CLIENTS, SECONDS, SUBSCRIBERS = 2_000_000, 32, 8, 20
+Processes = dict[str, list[int]]
 
 
-def cpu_seconds(pids):
+def cpu_seconds(pids: list[int]) -> float:
     """Those of the processes, and of the children that they have waited for."""
     fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split() for pid in pids)
     return sum(int(ticks) for stat in fields for ticks in stat[11:15]) / os.sysconf("SC_CLK_TCK")
 
 
 @contextlib.contextmanager
-def cost(name, processes):
+def cost(name: str, processes: Processes) -> Iterator[list[int]]:
     """Prints the cost of each of the things that the block counts in the list that it is given."""
-    counts, started, before = [], time.monotonic(), {role: cpu_seconds(pids) for role, pids in processes.items()}
+    counts: list[int] = []
+    started, before = time.monotonic(), {role: cpu_seconds(pids) for role, pids in processes.items()}
     yield counts
     each = {role: (cpu_seconds(pids) - before[role]) * 1e6 / sum(counts) for role, pids in processes.items()}
     shares = ", ".join(f"{role} {micros:.2f}" for role, micros in each.items())
@@ -40,40 +44,45 @@ def cost(name, processes):
     print(f"{name}: {rate:,.0f} a second, {sum(each.values()):.2f} µs of CPU each ({shares})", flush=True)
 
 
-def point_reads(name, url, processes):
+def point_reads(name: str, url: str, processes: Processes) -> None:
     script = f"\\set k random(0, {ROWS - 1})\nSELECT k, n, most FROM v WHERE k = :k;\n"
     for mode in ["simple", "prepared"]:
         with cost(f"{name}, {mode} point reads", processes) as counts:
-            command = [PROGRAMS / "pgbench", "-n", "-f-", f"-M{mode}", f"-c{CLIENTS}", "-j2", f"-T{SECONDS}", url]
+            command = [f"{PROGRAMS}/pgbench", "-n", "-f-", f"-M{mode}", f"-c{CLIENTS}", "-j2", f"-T{SECONDS}", url]
             report = subprocess.run(command, input=script, capture_output=True, text=True, check=True).stdout
-            counts.append(int(re.search(r"actually processed: (\d+)", report)[1]))
+            counts.append(number_after("actually processed:", report))
             time.sleep(0.2)
 
 
-def postgres_point_reads(port):
+def postgres_point_reads(port: int) -> None:
     url = f"postgresql://postgres@127.0.0.1:{port}/compared"
     with Postgres("shared_buffers=512MB", port=port) as server:
         with server.connect() as db:
             db.execute("CREATE TABLE v (k BIGINT PRIMARY KEY, n BIGINT, most FLOAT8)")
             db.execute(f"INSERT INTO v SELECT k, 1, k / 7.0 FROM generate_series(0, {ROWS - 1}) k")
             db.execute("VACUUM ANALYZE v")
-            parent = re.search(r"PPid:\s+(\d+)", Path(f"/proc/{db.info.backend_pid}/status").read_text())[1]
+            parent = number_after("PPid:", Path(f"/proc/{db.info.backend_pid}/status").read_text())
         time.sleep(1)
         point_reads("PostgreSQL", url, {"server": [parent]})
 
 
-def peak_mib(pid):
-    return int(re.search(r"VmHWM:\s+(\d+)", Path(f"/proc/{pid}/status").read_text())[1]) >> 10
+def peak_mib(pid: int) -> int:
+    return number_after("VmHWM:", Path(f"/proc/{pid}/status").read_text()) >> 10
 
 
-def copy_out(url, query):
+def number_after(label: str, text: str) -> int:
+    return int(re.findall(rf"{label}\s+(\d+)", text)[0])
+
+
+def copy_out(url: str, query: str) -> subprocess.Popen[bytes]:
     return subprocess.Popen(["psql", url, "-c", f"COPY ({query}) TO STDOUT"], stdout=subprocess.PIPE)
 
 
-def export(url, processes):
+def export(url: str, processes: Processes) -> None:
     before = peak_mib(processes["gateway"][0])
     with cost("exported rows", processes) as counts, copy_out(url, "SELECT * FROM v") as client:
         started = time.monotonic()
+        assert isinstance(client.stdout, io.BufferedReader)
         client.stdout.peek()
         first = time.monotonic() - started
         counts.extend(chunk.count(b"\n") for chunk in iter(client.stdout.read1, b""))
@@ -81,7 +90,7 @@ def export(url, processes):
     print(f"  the first came {first * 1000:.0f} ms after psql started, and the gateway's peak grew by {growth} MiB")
 
 
-def delivered_rows(cluster, processes):
+def delivered_rows(cluster: Cluster, processes: Processes) -> None:
     """Each subscriber has a twentieth of a view's rows, and all of them change in each round."""
     groups, rounds = 20_000, 50
     cluster.sql("CREATE STREAM t (g BIGINT, k BIGINT, x FLOAT8)")
@@ -89,7 +98,7 @@ def delivered_rows(cluster, processes):
     keys = range(groups)
     body = arrow(pa.table({"g": [k % SUBSCRIBERS for k in keys], "k": keys, "x": [k / 7 for k in keys]}))
 
-    def change(producer):
+    def change(producer: str) -> None:
         for turn in range(rounds):
             path = f"/v1/streams/t/records?producer={producer}&sequence={turn * groups}&wait=visible"
             assert cluster.request("POST", path, body, {"Content-Type": ARROW})[0] == 200
@@ -108,7 +117,7 @@ def delivered_rows(cluster, processes):
         counts.extend(int(counter.communicate()[0]) - groups // SUBSCRIBERS for counter in counters)
 
 
-def main(parts):
+def main(parts: list[str]) -> None:
     with tempfile.TemporaryDirectory(dir="/dev/shm") as directory, Cluster(Path(directory), workers=4) as cluster:
         roles = sorted({node["role"] for node in cluster.nodes()})
         processes = {role: [node["pid"] for node in cluster.nodes(role)] for role in roles}
