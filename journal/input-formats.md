@@ -39,6 +39,13 @@ If the first copier chose the start, what was written just after `CREATE` would 
 
 The last was chosen, with a first pass that only checks. It sends the file twice. In return a bad file saves nothing, and the gateway counts the records, so the loader need not agree with it about blank lines.
 
+## What they cost
+
+`benchmarks/formats.py` counts the CPU time of a gateway and its children, for records of six columns. [The manual](../docs/formats.md#speed) has the figures.
+With bodies of 100 rows, sent one at a time, the gateway's idle work outweighs decoding: NDJSON took 12 and 21 µs a record in two runs, and Parquet 27 and 24. So those runs do not settle whether small Parquet bodies are within twice JSON.
+
+A copier spends about 4 µs on a message, with no function above 8%: two consumers, their checksums, and decoding. So one thread cannot come near 2 million a second, and a backlog is [divided among more](../crates/front/connectors/src/lanes.rs). One thread was not timed alone.
+
 ## What is not guessed
 
 A header with semicolons is refused with the parameter to add. Such files tend to write 1234 as `1.234`, so their owner should look.

@@ -18,7 +18,6 @@ def build(root: str) -> str:
 class Program(BuildHookInterface):
     def initialize(self, version: str, build_data: dict[str, Any]) -> None:
         program = os.environ.get("SKEWPROOF_BIN") or build(self.root)
-        system = os.environ.get("SKEWPROOF_WHEEL_SYSTEM", "linux")
         build_data["shared_scripts"][program] = "skewproof"
         build_data["pure_python"] = False
-        build_data["tag"] = f"py3-none-{system}_{platform.machine()}"
+        build_data["tag"] = f"py3-none-linux_{platform.machine()}"

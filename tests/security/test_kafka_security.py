@@ -67,8 +67,6 @@ def test_a_cluster_logs_in_to_kafka(brokers, listener, tmp_path):
             verdict = next(said for said in router.stderr if "SASL authentication error" in said or said.startswith("error:"))
         finally:
             router.kill()
-    if "OpenSSL not available" in verdict:
-        pytest.skip("this build lacks the feature kafka-tls")
     assert "SASL authentication error" in verdict
 
     settings.write_text(f"{protocol}\nsasl.username=ann\nsasl.password=sesame\n")

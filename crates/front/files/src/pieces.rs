@@ -11,8 +11,11 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::{FileReader, StreamReader};
 use arrow::ipc::writer::StreamWriter;
 use indicatif::ProgressBar;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 
 use crate::text::{self, Syntax};
+
+const BATCH_ROWS: usize = 1 << 15;
 
 /// Takes each piece in turn.
 pub type Give<'a> = &'a mut dyn FnMut(Vec<u8>) -> Result<()>;
@@ -89,6 +92,16 @@ impl Source {
     /// Gives at least one piece, so that even an empty file is checked against its stream.
     pub fn split(&self, bar: &ProgressBar, give: Give) -> Result<()> {
         let file = File::open(&self.path)?;
+        if self.kind == Kind::Parquet {
+            let (bytes, file) = (
+                file.metadata()?.len(),
+                ParquetRecordBatchReaderBuilder::try_new(file)?,
+            );
+            let batches =
+                (file.metadata().file_metadata().num_rows() as u64).div_ceil(BATCH_ROWS as u64);
+            let reader = file.with_batch_size(BATCH_ROWS).build()?;
+            return self.split_batches(reader, || bar.inc(bytes / batches.max(1)), give);
+        }
         let mut file = BufReader::with_capacity(1 << 20, bar.wrap_read(file));
         let syntax = match (self.kind, self.delimiter()) {
             (_, Some(delimiter)) => Syntax::Csv(delimiter),

@@ -7,6 +7,7 @@
 mod avro;
 mod avro_schema;
 mod json;
+mod protobuf;
 mod registry;
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ const MOST_SCHEMAS: usize = 4096;
 
 enum Schema {
     Avro(avro_schema::Schema),
+    Protobuf(protobuf::Schema),
     Unusable(String),
     /// The registry said at this time that it has none.
     Missing(Instant),
@@ -79,6 +81,7 @@ impl Transcoder {
         let mut json = Vec::with_capacity(128 + 2 * datum.len());
         let written = match &self.schemas[&id] {
             Schema::Avro(schema) => avro::write(schema, datum, &mut json).map_err(String::from),
+            Schema::Protobuf(schema) => schema.write(datum, &mut json),
             Schema::Unusable(why) => Err(why.clone()),
             Schema::Missing(_) => Err("the registry has no such schema".into()),
         };
@@ -116,6 +119,7 @@ fn compile(sources: Sources) -> Schema {
     let compiled = contain(|| {
         Ok(match sources.kind.as_str() {
             "AVRO" => avro_schema::Schema::parse(&sources).map(Schema::Avro),
+            "PROTOBUF" => protobuf::Schema::compile(sources).map(Schema::Protobuf),
             other => Err(format!("its type is {other}; say encoding = 'json'")),
         })
     });

@@ -8,6 +8,8 @@ use arrow::error::ArrowError;
 use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
+use parquet::arrow::ProjectionMask;
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use skewproof_input::MAX_RECORDS_BYTES;
 use skewproof_query::{Stream, contain};
@@ -22,6 +24,7 @@ use crate::decode::{Target, max_rows, too_many_records};
 const MEMORY_BYTES: u64 = 512 << 20;
 /// For each body.
 const CPU_SECONDS: u64 = 10;
+const BATCH_ROWS: usize = 8192;
 
 /// Answers a gateway's questions on standard input, until that ends.
 pub fn decode_for_parent() -> io::Result<()> {
@@ -101,7 +104,16 @@ fn open(
             None,
         )?));
     }
-    Err(ArrowError::NotYetImplemented(target.stream.name.clone()))
+    let file = ParquetRecordBatchReaderBuilder::try_new(body)?;
+    let is_wanted =
+        |name: &str| target.unknown == Unknown::Error || target.names.find(name, 0).is_some();
+    let wanted = (file.schema().fields().iter().enumerate()).filter(|it| is_wanted(it.1.name()));
+    let wanted = ProjectionMask::roots(file.parquet_schema(), wanted.map(|it| it.0));
+    Ok(Box::new(
+        file.with_projection(wanted)
+            .with_batch_size(BATCH_ROWS)
+            .build()?,
+    ))
 }
 
 fn encode(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {

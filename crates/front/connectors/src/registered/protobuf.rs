@@ -1,0 +1,237 @@
+//! Writes one Protobuf message as JSON.
+//!
+//! Fields have their names from the schema. One that the message leaves out is null if Protobuf can tell
+//! that it is absent, and otherwise its default, since a producer does not write zeros.
+
+use std::collections::BTreeMap;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use chrono::NaiveDate;
+use prost_reflect::prost::Message;
+use prost_reflect::prost_types::FileDescriptorProto;
+use prost_reflect::{
+    DynamicMessage, FieldDescriptor, FileDescriptor, MapKey, MessageDescriptor, ReflectMessage,
+    SerializeOptions, Value,
+};
+use protox::file::{File, FileResolver, GoogleFileResolver};
+
+use super::avro::zigzag;
+use super::json;
+use super::registry::Sources;
+use crate::message::MAX_MESSAGE_BYTES;
+
+const MAIN: &str = "registered-schema.proto";
+/// Serializers do not register these files, since Confluent's registry knows them. Each has its package.
+const KNOWN_FILES: [(&str, &str, &str); 7] = [
+    (
+        "confluent/meta.proto",
+        "confluent",
+        "import 'google/protobuf/descriptor.proto';
+         message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
+         extend google.protobuf.FileOptions { Meta file_meta = 1088; }
+         extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
+         extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
+         extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
+         extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; }",
+    ),
+    ("confluent/type/decimal.proto", "confluent.type", DECIMAL),
+    ("confluent/types/decimal.proto", "confluent.type", DECIMAL),
+    (
+        "google/type/date.proto",
+        "google.type",
+        "message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
+    ),
+    (
+        "google/type/latlng.proto",
+        "google.type",
+        "message LatLng { double latitude = 1; double longitude = 2; }",
+    ),
+    (
+        "google/type/money.proto",
+        "google.type",
+        "message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",
+    ),
+    (
+        "google/type/timeofday.proto",
+        "google.type",
+        "message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
+    ),
+];
+const DECIMAL: &str = "message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }";
+
+pub struct Schema(FileDescriptor);
+
+/// By name, each as source or as a descriptor in base 64.
+struct Files(BTreeMap<String, String>);
+
+impl FileResolver for Files {
+    fn open_file(&self, name: &str) -> Result<File, protox::Error> {
+        if let Some(text) = self.0.get(name) {
+            let bytes = BASE64_STANDARD.decode(text).ok();
+            return match bytes.and_then(|it| FileDescriptorProto::decode(&it[..]).ok()) {
+                None => File::from_source(name, text),
+                Some(file) => Ok(File::from_file_descriptor_proto(FileDescriptorProto {
+                    name: Some(name.into()),
+                    ..file
+                })),
+            };
+        }
+        match KNOWN_FILES.iter().find(|it| it.0 == name) {
+            Some((_, package, text)) => File::from_source(
+                name,
+                &format!("syntax = 'proto3'; package {package}; {text}"),
+            ),
+            None => GoogleFileResolver::new().open_file(name),
+        }
+    }
+}
+
+impl Schema {
+    pub fn compile(mut sources: Sources) -> Result<Self, String> {
+        sources.references.insert(MAIN.into(), sources.text);
+        let mut compiler = protox::Compiler::with_file_resolver(Files(sources.references));
+        compiler
+            .open_file(MAIN)
+            .map_err(|error| error.to_string())?;
+        let file = compiler.descriptor_pool().get_file_by_name(MAIN);
+        Ok(Self(file.ok_or("that is not valid Protobuf")?))
+    }
+
+    pub fn write(&self, mut datum: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+        let descriptor = self
+            .take_type(&mut datum)
+            .ok_or("that has no such type of message")?;
+        check_size(datum)?;
+        let decoded =
+            DynamicMessage::decode(descriptor, datum).map_err(|error| error.to_string())?;
+        message(&decoded, out)
+    }
+
+    /// Takes the list of indexes that leads to the message's type. An empty one means the first.
+    fn take_type(&self, datum: &mut &[u8]) -> Option<MessageDescriptor> {
+        let mut next = || usize::try_from(zigzag(datum)?).ok();
+        let count = next()?;
+        let outermost = self
+            .0
+            .messages()
+            .nth(if count == 0 { 0 } else { next()? })?;
+        (1..count).try_fold(outermost, |outer, _| outer.child_messages().nth(next()?))
+    }
+}
+
+fn check_size(bytes: &[u8]) -> Result<(), &'static str> {
+    (bytes.len() <= MAX_MESSAGE_BYTES)
+        .then_some(())
+        .ok_or("the value is too large")
+}
+
+fn message(message: &DynamicMessage, out: &mut Vec<u8>) -> Result<(), String> {
+    check_size(out)?;
+    let descriptor = message.descriptor();
+    if known_type(descriptor.full_name(), message, out).is_some() {
+        return Ok(());
+    }
+    out.push(b'{');
+    for field in descriptor.fields() {
+        json::plain(out, field.name());
+        out.push(b':');
+        let has_default = || field.field_descriptor_proto().default_value.is_some();
+        match !field.supports_presence() || message.has_field(&field) || has_default() {
+            true => value(&message.get_field(&field), &field, out)?,
+            false => out.extend_from_slice(b"null"),
+        }
+        out.push(b',');
+    }
+    json::close(out, b'}');
+    Ok(())
+}
+
+/// Writes a message that stands for one value, if this is one.
+fn known_type(name: &str, message: &DynamicMessage, out: &mut Vec<u8>) -> Option<()> {
+    let field = |number| message.get_field_by_number(number);
+    let small = |number| u32::try_from(field(number)?.as_i32()?).ok();
+    match name {
+        "google.protobuf.Timestamp" => json::time(out, field(1)?.as_i64()?, small(2)?),
+        "google.type.Date" => json::date(
+            out,
+            NaiveDate::from_ymd_opt(
+                field(1)?.as_i32().filter(|it| *it > 0)?,
+                small(2)?,
+                small(3)?,
+            ),
+        ),
+        "confluent.type.Decimal" => {
+            json::decimal(out, field(1)?.as_bytes()?, field(3)?.as_i32()?.into())
+        }
+        // An `Any` can hold another without end, so it keeps its bytes.
+        _ if name.starts_with("google.protobuf.")
+            && (name.ends_with("Value")
+                || name.ends_with(".Struct")
+                || name.ends_with(".Duration")) =>
+        {
+            let mut json = serde_json::Serializer::new(Vec::new());
+            let options = SerializeOptions::new().stringify_64_bit_integers(false);
+            message.serialize_with_options(&mut json, &options).ok()?;
+            out.extend(json.into_inner());
+        }
+        _ => return None,
+    }
+    Some(())
+}
+
+fn value(it: &Value, field: &FieldDescriptor, out: &mut Vec<u8>) -> Result<(), String> {
+    match it {
+        Value::Bool(it) => json::plain(out, it),
+        Value::I32(it) => json::plain(out, it),
+        Value::I64(it) => json::plain(out, it),
+        Value::U32(it) => json::plain(out, it),
+        Value::U64(it) => json::plain(out, it),
+        Value::F32(it) => json::float(out, *it),
+        Value::F64(it) => json::float(out, *it),
+        Value::String(it) => json::plain(out, it),
+        Value::Bytes(it) => json::bytes(out, it),
+        Value::EnumNumber(number) => {
+            match field.kind().as_enum().and_then(|it| it.get_value(*number)) {
+                Some(named) => json::plain(out, named.name()),
+                None => json::plain(out, number.to_string()),
+            }
+        }
+        Value::Message(inner) => message(inner, out)?,
+        Value::List(items) => {
+            out.push(b'[');
+            for item in items {
+                check_size(out)?;
+                value(item, field, out)?;
+                out.push(b',');
+            }
+            json::close(out, b']');
+        }
+        Value::Map(entries) => {
+            let field = field
+                .kind()
+                .as_message()
+                .ok_or("a map has no entries")?
+                .map_entry_value_field();
+            out.push(b'{');
+            for (key, item) in entries {
+                json::plain(out, key_text(key));
+                out.push(b':');
+                value(item, &field, out)?;
+                out.push(b',');
+            }
+            json::close(out, b'}');
+        }
+    }
+    Ok(())
+}
+
+fn key_text(key: &MapKey) -> String {
+    match key {
+        MapKey::Bool(it) => it.to_string(),
+        MapKey::I32(it) => it.to_string(),
+        MapKey::I64(it) => it.to_string(),
+        MapKey::U32(it) => it.to_string(),
+        MapKey::U64(it) => it.to_string(),
+        MapKey::String(it) => it.clone(),
+    }
+}
