@@ -60,7 +60,7 @@ def test_a_range_can_be_defined_once_the_lost_records_have_left_it(cluster):
     assert cluster.sql("SELECT * FROM recent") == [(100,)]
 
 
-def test_a_shared_view_is_not_given_up_for_views_that_could_not_be_built(tmp_path):
+def test_views_that_could_not_be_built_keep_their_rows_when_they_leave_a_shared_view(tmp_path):
     with Cluster(tmp_path, *QUICK, "--frozen-limit-mib=0", "--memory-limit-mib", 8, workers=1) as cluster:
         cluster.sql(f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM orders (k INT, shop INT)")
         for shop in range(8):
@@ -70,7 +70,10 @@ def test_a_shared_view_is_not_given_up_for_views_that_could_not_be_built(tmp_pat
         trim_the_log(cluster)
         lose_the_store(cluster)
         cluster.produce("orders", "p", 0, "k,shop\n" + "".join(f"{k},99\n" for k in range(600_000)), CSV)
-        eventually(lambda: state(cluster, "v1") == "suspended")
+        # The shared view outgrows the worker, and no view could be built from the log.
+        cluster.await_rows("SELECT count(shared_view) FROM skewproof.views", [(0,)])
+        eventually(lambda: state(cluster, "v1") == "live")
+        cluster.await_rows("SELECT * FROM v1", [(5, 1)])
         trim_the_log(cluster)
     with Cluster(tmp_path, *QUICK, workers=1) as cluster:
         cluster.await_rows("SELECT * FROM v1", [(5, 1)])
