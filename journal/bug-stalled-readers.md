@@ -15,7 +15,7 @@ at that rate, which is many versions. So a reader whose backlog is mostly the up
 
 **Checked a third time.** With default settings, 80 stalled readers still grew a gateway by 164 to 279 MiB, where the test allows 256. There were two causes.
 
-- A gateway kept freed memory for a minute, so even one subscriber seemed to take 199 MiB. It now [gives it back](../crates/skewproof/src/allocator.rs) every 50 ms while its subscribers' backlogs and latest update take over 8 MiB.
+- A gateway kept freed memory for a minute, so even one subscriber seemed to take 199 MiB. It now [gives it back](../crates/skewproof/src/allocator/mod.rs) every 50 ms while its subscribers' backlogs and latest update take over 8 MiB.
 - Each reader that fell behind merged a copy of its own, and until it counted as stopped only the limit of 1 GiB applied. Readers that have missed the same versions now [share one sum](../crates/engine/serve/src/gateway/missed.rs),
   though each is still charged for all of it. A sum copies only the rows that do not cancel, and a reader that has one keeps no unmerged updates.
 

@@ -28,6 +28,11 @@ The standby now saves whatever the journal lacks after a second, and a gateway t
 
 A gateway first kept only 4 MiB of unsaved changes. A burst then caused a gap long before the journal's 16 MiB were used, because records are saved one at a time.
 
+## What remains
+
+A sink is a subscriber, so it can skip versions. In one test run, an alert came and went in the 200 ms after a worker was killed. Reads of its key saw it, but the view was recovering a cell, and the sink never did.
+The test now holds each alert until it is in the journal, except where a gateway is lost. To miss nothing, a sink would have to get every version from the cells, as a view on a view does.
+
 ## Cost
 
 These are from one run of a debug build on a busy machine, with two gateways and a light feed.

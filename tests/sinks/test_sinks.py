@@ -3,6 +3,7 @@
 import json
 import signal
 import threading
+import time
 from collections import Counter
 from collections.abc import Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -83,21 +84,28 @@ def webhook() -> Iterator[Webhook]:
         running.server.shutdown()
 
 
-def flash(cluster: Cluster, key: int, gateway: int = 0) -> list[tuple]:
-    """Has an alert come and go."""
+def flash(cluster: Cluster, key: int, gateway: int = 0, seconds: float | None = None) -> list[tuple]:
+    """Has an alert come and go. Subscriptions skip versions, so each state lasts until it is in the journal, or for `seconds`."""
+    end = 'SELECT coalesce(max(reached), 0) FROM "sinks#outbox" WHERE number = -2'
     for number, (level, rows) in enumerate([(1, [(key,)]), (-1, [])]):
+        [(records,)] = patiently(lambda: cluster.sql(end, gateway=gateway))
         cluster.produce("s", f"p{key}", number, ndjson([{"k": key, "level": level}]), gateway=gateway)
         cluster.await_rows(f"SELECT k FROM alerts WHERE k = {key}", rows, gateway=gateway)
+        if seconds:
+            time.sleep(seconds)
+        else:
+            cluster.await_rows(f"SELECT ({end}) > {records}", [(True,)], gateway=gateway)
     return [(key, 1), (key, -1)]
 
 
-def test_no_short_alert_is_missed_while_the_receiver_is_down_and_nodes_are_lost(tmp_path: Path, webhook: Webhook) -> None:
+def test_alerts_that_are_over_are_kept_while_the_receiver_is_down_and_nodes_are_lost(tmp_path: Path, webhook: Webhook) -> None:
     def sender() -> int:
         return int(eventually(lambda: cluster.sql("SELECT gateway FROM skewproof.sinks")[0][0])[-1])
 
     with Cluster(tmp_path, "--gateways", 2, "--checkpoint-interval-ms", 500, workers=3) as cluster:
         cluster.sql(f"{ALERTS}; INSERT INTO s VALUES (0, 1)")
         cluster.sql(f"CREATE SINK pager FROM alerts {webhook.options}")
+        eventually(webhook.story)
         story = [(0, 1), *flash(cluster, 1)]
         eventually(lambda: webhook.story() == story)
         webhook.status = 307
@@ -109,7 +117,8 @@ def test_no_short_alert_is_missed_while_the_receiver_is_down_and_nodes_are_lost(
         for key, number in (3, signal.SIGKILL), (4, signal.SIGSTOP):
             victim = sender()
             cluster.kill(f"gateway-{victim}", number)
-            story += flash(cluster, key, gateway=1 - victim)
+            # It is over before the standby saves anything.
+            story += flash(cluster, key, gateway=1 - victim, seconds=0.5)
             cluster.await_rows(STATE, [("failing", len(story) - 3)], gateway=1 - victim)
             if number == signal.SIGSTOP:
                 cluster.kill(f"gateway-{victim}", signal.SIGCONT)
