@@ -53,11 +53,18 @@ impl Unchanged {
         Self(unchanged)
     }
 
-    /// Puts them back. A kept checkpoint gains no view among those that it has, so no other comes with them.
-    pub(crate) fn restore(&self, new: &mut Checkpoint, kept: &[Arc<Checkpoint>]) {
+    /// Puts them back. Another view may have inherited a place within a run meanwhile. It lacks the input
+    /// since, so only the views that the attempt was `saving` on that base are taken.
+    pub(crate) fn restore(
+        &self,
+        new: &mut Checkpoint,
+        kept: &[Arc<Checkpoint>],
+        saving: impl Fn(ViewId, Version) -> bool,
+    ) {
         for &(first, last, version) in self.0.iter().filter(|run| run.0 <= run.1) {
             let old = kept.iter().filter(|old| old.version == version);
             let views = old.flat_map(|old| old.views.range(first..=last));
+            let views = views.filter(|(view, _)| saving(**view, version));
             (new.views).extend(views.map(|(view, saved)| (*view, saved.clone())));
         }
     }
@@ -75,8 +82,51 @@ fn runs<T: Copy + PartialEq>(
 
 #[cfg(test)]
 mod tests {
+    use skewproof_sql::Define;
+
     use super::*;
-    use crate::STORED;
+    use crate::{CheckpointAttempt, CheckpointChange, ControlState, Cut, STORED, ViewCheckpoint};
+
+    #[test]
+    fn a_view_that_inherits_a_checkpoint_during_an_attempt_is_not_taken_for_saved() {
+        let mut state = ControlState::default();
+        let script = "CREATE STREAM s (a INT); CREATE MATERIALIZED VIEW heir AS SELECT a FROM s";
+        Arc::make_mut(&mut state.catalog).apply_all(script).unwrap();
+        state.share(Default::default());
+        let heir = state.catalog.view("heir").unwrap().id;
+        let complete = |version, views, unchanged| CheckpointChange::Complete {
+            checkpoint: Checkpoint {
+                version,
+                views,
+                ..Checkpoint::default()
+            },
+            unchanged: Unchanged(unchanged),
+            failures: BTreeMap::new(),
+        };
+        let inherited = ViewCheckpoint {
+            plan: Arc::default(),
+            manifests: Vec::new(),
+            bytes: 0,
+            saved_by: None,
+        };
+        state.change_checkpoints(complete(1, [(heir, inherited.into())].into(), Vec::new()));
+        let bases = Arc::new(Bases([(9, (1, Some(1)))].into()));
+        let cut = Arc::new(Cut {
+            checkpoint_attempt: Some(CheckpointAttempt {
+                bases,
+                spread_ms: 0,
+            }),
+            ..Cut::default()
+        });
+        for (version, layout, is_saved) in
+            [(2, Arc::default(), false), (3, state.layout.clone(), true)]
+        {
+            state.checkpoint_attempt = Some((cut.clone(), layout));
+            state.change_checkpoints(complete(version, BTreeMap::new(), vec![(1, 9, 1)]));
+            let newest = state.checkpoints.all().last().unwrap();
+            assert_eq!(newest.views.contains_key(&heir), is_saved);
+        }
+    }
 
     #[test]
     fn thousands_of_views_take_a_few_bytes_and_the_exceptions_are_kept() {

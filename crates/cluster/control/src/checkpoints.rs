@@ -296,8 +296,14 @@ impl ControlState {
                 unchanged,
                 failures,
             } => {
-                unchanged.restore(&mut checkpoint, &checkpoints.kept);
-                self.checkpoint_attempt = None;
+                if let Some((cut, layout)) = self.checkpoint_attempt.take()
+                    && let Some(attempt) = &cut.checkpoint_attempt
+                {
+                    unchanged.restore(&mut checkpoint, &checkpoints.kept, |view, base| {
+                        layout.views.contains_key(&view)
+                            && attempt.bases.of(view) == Some(Some(base))
+                    });
+                }
                 (self.retention).note(&checkpoint, &self.catalog, self.clock_micros);
                 checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));
                 checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
