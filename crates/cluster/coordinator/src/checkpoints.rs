@@ -342,8 +342,8 @@ mod tests {
             schedule.needs_calm(at(1), interval)
         });
         assert_eq!(needs_calm, [false, false, false, true, true]);
-        assert!(schedule.needs_calm(at(20), interval));
-        assert!(!schedule.needs_calm(at(21), interval));
+        assert!(schedule.needs_calm(at(25), interval));
+        assert!(!schedule.needs_calm(at(26), interval));
         schedule.note(None, Some(3), at(5));
         assert!(!schedule.needs_calm(at(5), interval));
     }
