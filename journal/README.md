@@ -43,6 +43,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
 - [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.
 - [Many readers](many-readers.md): subscriptions that rest, alerts that ride, margins for near-ties, reads without markers, and exports.
+- [A review of sinks, and of processes with several workers](review-of-sinks-and-parcels.md): a view that was sent twice.
 - [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
 - [Counts and sums that outgrow their types](large-numbers.md): weights of 192 bits, overflows that spoil one value, and counts of 38 digits.
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.

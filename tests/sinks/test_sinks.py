@@ -157,6 +157,19 @@ def test_past_the_backlog_the_receiver_is_told_and_gets_the_net_change(tmp_path:
         eventually(lambda: webhook.rows() == cluster.sql("SELECT * FROM t"))
 
 
+def test_a_view_that_was_too_large_for_a_while_is_not_sent_twice(tmp_path: Path, webhook: Webhook) -> None:
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, pad TEXT); INSERT INTO t VALUES (-1, 'stays'), (-2, 'goes')")
+        cluster.sql(f"CREATE SINK copy FROM t {webhook.options}")
+        eventually(lambda: len(webhook.rows()) == 2)
+        # JSON takes six bytes for each of these characters.
+        patiently(lambda: cluster.sql("INSERT INTO t SELECT k, repeat('\x01', 100000) FROM generate_series(1, 120) AS keys (k)"))
+        cluster.await_rows("SELECT error LIKE '%64 MiB%' FROM skewproof.sinks", [(True,)])
+        patiently(lambda: cluster.sql("DELETE FROM t WHERE k <> -1; INSERT INTO t VALUES (-3, 'comes')"))
+        eventually(lambda: (-3, "comes") in webhook.rows())
+        assert webhook.rows() == [(-3, "comes"), (-1, "stays")]
+
+
 def test_a_sink_follows_its_view_until_one_of_them_is_dropped(tmp_path: Path, webhook: Webhook) -> None:
     text = 'a "quote", a \\ and },{'
     with Cluster(tmp_path, workers=1) as cluster:

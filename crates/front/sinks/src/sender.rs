@@ -179,6 +179,8 @@ impl Runner {
             state.observed.advance(update.version, changes, follows_gap);
             if state.observed.rows.bytes() > MAX_VIEW_BYTES {
                 state.observed = Observed::default();
+                // The next step starts from no rows, so it must be compared with the journal's.
+                state.observed.dropped_through = u64::MAX;
                 anyhow::bail!(
                     "the view's rows take over {} MiB as JSON",
                     MAX_VIEW_BYTES >> 20
