@@ -34,4 +34,10 @@ The first 4 MiB are held back, so a small read is still retried unseen after a f
 
 ## Measurements
 
-[`benchmarks/reads.py`](../benchmarks/reads.py) measures point reads, exports and delivered rows. In a build with assertions, on a busy host, an exported row took 1.25 µs of CPU time, and a delivered row 1.7 µs.
+[`benchmarks/reads.py`](../benchmarks/reads.py) measures point reads, exports and delivered rows. In a build with assertions, on a busy host, an exported row took 1.25 µs of CPU time, and a delivered row 1.7 µs more than its change cost without subscribers.
+The export ran at a million rows a second, and its first row came after 0.2 s.
+
+**Point reads miss their aim.** In such a build one took 270 µs, against 79 µs for PostgreSQL, or 51 µs prepared. The nodes that have no part in a read now take 2 µs of that, and the gateway 205 µs, with no one function to blame.
+
+**So does a crowd that reconnects.** With 100,000 paced subscriptions on one gateway, eight workers and 300,000 events a second, the p99 was 1.8 to 2.0 s in steady seconds, on 1.7 of the gateway's cores.
+It was 9 s in the first second, and 14 s when they all reconnected. The 400 dashboards beside them had a p99 of 3 s over the whole run. That host had a load average of 70 on 32 cores.
