@@ -83,6 +83,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
 - [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.
 - [A review of where suspensions, the store and the clocks meet](review-of-losses.md): what it found, and what it did not.
+- [A review of frozen rows](review-of-frozen-rows.md): what was forced, and two risks that remain.
 - [Archiving on a full disk](archiving-in-steps.md): why the start of the log can move in steps.
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.

@@ -14,6 +14,8 @@ The cells of a process append their pages to one [pack](../crates/storage/checkp
 Every page's address has a checksum, so a recovery reads ranges, and damage is judged page by page. An unchanged cell reports that it is unchanged, and the log lists such views as [runs](../crates/cluster/control/src/bases.rs).
 Requests are tried nine times, which leaves one in 20,000.
 
+By the format, ten processes and eight partitions then make about 69 writes in each 15 s. That has not been counted at full size. On two workers, a checkpoint in which 18 views are idle writes only the partitions' 4 objects.
+
 ## Options
 
 | question | choices | chosen |

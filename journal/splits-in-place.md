@@ -24,3 +24,9 @@ Cells are still rebuilt if they are small, if the move is made to free memory, o
 
 - Blanking payloads seemed enough. A fact row also links to its output's row, which may be removed and given to another key. The random tests of reads found that within 30 seeds.
 - An entry that stays seemed to need nothing. But its group may now span cells, and a tally's bounds for it assumed the old span.
+
+## What was measured
+
+Its gain has not been shown. One pair of runs of `task_peaks` at a twentieth of the size, with 15 minutes' head start, was on an overloaded host, and its two builds also differed in other changes.
+Both were exact. With splits in place the p99 was 1.9 s, workers used 0.89 cores and the gateway 1.23. Without, those were 3.0 s, 0.99 and 0.69, and some input was refused.
+But the seconds just after a migration were worse with them: 2.1 to 2.5 s, against 0.7 to 1.1 s.
