@@ -32,6 +32,19 @@ Only the last was built. Within it:
 A transaction on a busy cluster waits up to 0.64 s for a full version, even if it then reads only a critical view. A gateway holds every version since the last full one, so a critical view keeps undo records for up to twice as many.
 A view with inner views takes about two strides for each level to be built.
 
+## What has been measured
+
+Little, and only with a debug build on a busy host. No target for many views has been shown to be met.
+
+- 1,339 empty views, half with a subquery, took 1.13 cores while idle. That was before the last quadratic question was removed.
+- With 1,000 varied views at 20,000 events a second for 22 s, answers were exact and no input was refused. But the critical view's p99 was 2.7 s, and the median team view's was 29 s.
+  About 40% of the time went to a pass over all views for each request of input. That has been removed, and the run has not been repeated.
+
+## What remains
+
+Backfills are not shared. Each view that is created on a live stream reads the log by itself, and with the embedded log all do so at once.
+In that run the slowest of 200 such statements took 85 s, and the routers grew to 5.5 GB. One replay for many views could use the same pass as a stride.
+
 ## Wrong guesses
 
 - The index of a layout was reset only when the layout was cloned. One that was changed in place kept a stale index, and the simulator's audit disagreed with the nodes on seed 37 of the first 40.
