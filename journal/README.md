@@ -34,6 +34,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [A resync that subscriptions never heard of](resync-baseline.md): a version that was sealed twice, with different rows.
 - [Outer joins and subqueries](outer-joins.md): padding the optional side, so that every join stays an inner one.
 - [One binder](one-binder.md): lowering views on the typed plan of reads, and how it compared with rewriting their text.
+- [Reviewing the lowering](reviewing-the-lowering.md): sets, subqueries and time zones in views, against PostgreSQL.
 - [The SQL of alerts](alert-sql.md): one ordered operator for `lag`, frames and `ASOF JOIN`; the clock in any comparison; sets of values; lists.
 - [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
 - [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.

@@ -40,3 +40,17 @@ def test_critical_joins_are_not_stopped_by_rows_that_none_selects(tmp_path):
             cluster.sql(f"CREATE MATERIALIZED VIEW t{team} WITH (priority = 'critical') AS {query}")
         for first in range(0, 1_000_000, 5000):
             assert cluster.post("s", "p", first, ndjson({"team": 99, "k": first + k} for k in range(5000)))[0] == 200
+
+
+@known_issue("a view computes a set for rows that a CASE or a join leaves out")
+@pytest.mark.parametrize(
+    "name, query",
+    [
+        ("guarded", "SELECT CASE WHEN k <> 0 THEN (SELECT max(g) FROM generate_series(1, 9, k) g) END FROM t"),
+        ("joined", "SELECT g FROM t a JOIN t b ON a.k = b.k + 1, unnest(ARRAY[12 / a.k]) g"),
+    ],
+)
+def test_a_set_fails_only_on_rows_that_need_it(tables, name, query):
+    """See journal/reviewing-the-lowering.md."""
+    tables.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+    assert tables.sql(f"SELECT * FROM {name}") == tables.sql(query)
