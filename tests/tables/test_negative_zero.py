@@ -98,6 +98,10 @@ VIEWS_OF_ZEROS = {
     "SELECT b.f FROM z a LEFT JOIN z b ON b.n = a.n + 1 WHERE a.n IN (2, 3)": ["-0", "0"],
     "SELECT (SELECT count(*) FROM z b WHERE atan2(a.f, -b.n) < 0) FROM z a WHERE k = 2": ["0", "6"],
     "SELECT f FROM z WHERE k = 1 UNION SELECT f FROM z WHERE n = 6": ["-0", "-1.5"],
+    "SELECT sum(DISTINCT f) FROM z WHERE k <> 2 GROUP BY k": ["-0", "-1.5"],
+    "SELECT sum(DISTINCT r) FILTER (WHERE n = 2) FROM z": ["-0"],
+    "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY f) FROM z WHERE n < 4 GROUP BY k": ["-0", "0"],
+    "SELECT percentile_cont(0) WITHIN GROUP (ORDER BY f DESC) FROM z WHERE k <> 2 GROUP BY k": ["-0", "0"],
 }
 
 

@@ -12,8 +12,8 @@ use crate::expr::HALF_DIGITS;
 use crate::packing::Packing;
 use crate::plan::{Measure, Reducer};
 use crate::{
-    Arithmetic, ArrayFunction, Expr, Function, MAX_PRECISION, MathFunction, OfValues, Operator,
-    Regression, SqlError, Statistic, Type, Value, Variance, syntax,
+    Arithmetic, ArrayFunction, Comparison, Expr, Function, MAX_PRECISION, MathFunction, OfValues,
+    Operator, Regression, SqlError, Statistic, Type, Value, Variance, syntax,
 };
 
 impl Lowering<'_> {
@@ -83,11 +83,8 @@ impl Select {
                     false => expr,
                 };
                 let function = Function::OfValues(OfValues::Interpolated(fraction.to_bits()));
-                Ok(without_zero_sign(rising(parts.keep_values(
-                    function,
-                    rising(value),
-                    ty,
-                ))))
+                let found = rising(parts.keep_values(function, rising(value.clone()), ty));
+                Ok(parts.signed_percentile(without_zero_sign(found), fraction, &value))
             }
         }
     }
@@ -131,11 +128,41 @@ impl Parts<'_> {
                     OfValues::DistinctAvg
                 };
                 let own = function.result_type(value.ty()).unwrap_or(ty);
-                self.keep_values(Function::OfValues(of_values), value, own)
-                    .cast(ty)
+                let mut total = self.keep_values(Function::OfValues(of_values), value.clone(), own);
+                if function == Function::Sum && value.can_be_negative_zero() {
+                    let greatest = self.keep(Function::Max, value, own);
+                    total = total.with_zero_sign(Expr::negative_zeros([&greatest]), 1);
+                }
+                total.cast(ty)
             }
             _ => self.keep(function, value, ty),
         })
+    }
+
+    /// `found`, but -0 if it is such a `value` itself. Interpolation never gives -0.
+    fn signed_percentile(&mut self, found: Expr, fraction: f64, value: &Expr) -> Expr {
+        if !value.can_be_negative_zero() {
+            return found;
+        }
+        let with = |left, operation, right| {
+            let args = vec![left, Expr::Literal(Value::Double(right), Type::Double)];
+            Expr::call(Operator::Arithmetic(operation), args, Type::Double)
+        };
+        let count = self.keep(Function::Count, value.clone(), Type::BigInt);
+        let last = with(count.cast(Type::Double), Arithmetic::Subtract, 1.0);
+        let position = with(last, Arithmetic::Multiply, fraction);
+        let whole = Expr::call(
+            Operator::Math(MathFunction::Floor),
+            vec![position.clone()],
+            Type::Double,
+        );
+        let is_on_a_value = Expr::test(Operator::Compare(Comparison::Equal), vec![whole, position]);
+        let sign = self.keep(Function::Max, Expr::negative_zeros([value]), Type::BigInt);
+        let signs = vec![
+            when(is_on_a_value, sign),
+            Expr::Literal(Value::Int(0), Type::BigInt),
+        ];
+        found.with_zero_sign(Expr::call(Operator::Coalesce, signs, Type::BigInt), 1)
     }
 
     fn variance(&mut self, variance: Variance, value: &Expr) -> Result<Expr> {
