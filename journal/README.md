@@ -36,6 +36,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [One binder](one-binder.md): lowering views on the typed plan of reads, and how it compared with rewriting their text.
 - [Reviewing the lowering](reviewing-the-lowering.md): sets, subqueries and time zones in views, against PostgreSQL.
 - [The SQL of alerts](alert-sql.md): one ordered operator for `lag`, frames and `ASOF JOIN`; the clock in any comparison; sets of values; lists.
+- [A review of strides, sharing and the sign of zero](review-of-strides-and-sharing.md): two wrong answers that were fixed, and seven suspicions that were not confirmed.
 - [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
 - [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.
 - [Reads when rows can leave](reads-when-rows-leave.md): what relied on growth, spare rows, and ceilings that fall lazily.

@@ -12,6 +12,5 @@ Each ran over a stream and over a table, and was compared with PostgreSQL as a n
 ## What remains
 
 - **A set's arguments are computed before a join.** `a JOIN b USING (k), unnest(ARRAY[12 / a.k])` fails on a row of `a` that has no partner. `unnest_in` takes only the conditions on that one source as guards, so repeating the condition on `a` avoids it.
-- **A `CASE` does not guard a series in a subquery.** A step of zero fails, because `plan_may_fail` looks at the arguments and not at the series itself.
 
-Both give an error that names the record.
+The error names the record. A second find is fixed: a `CASE` did not guard a series in a subquery, because `plan_may_fail` looked only at its arguments.

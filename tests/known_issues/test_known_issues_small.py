@@ -42,11 +42,10 @@ def test_critical_joins_are_not_stopped_by_rows_that_none_selects(tmp_path):
             assert cluster.post("s", "p", first, ndjson({"team": 99, "k": first + k} for k in range(5000)))[0] == 200
 
 
-@known_issue("a view computes a set for rows that a CASE or a join leaves out")
+@known_issue("a view computes a set for rows that a join leaves out")
 @pytest.mark.parametrize(
     "name, query",
     [
-        ("guarded", "SELECT CASE WHEN k <> 0 THEN (SELECT max(g) FROM generate_series(1, 9, k) g) END FROM t"),
         ("joined", "SELECT g FROM t a JOIN t b ON a.k = b.k + 1, unnest(ARRAY[12 / a.k]) g"),
     ],
 )

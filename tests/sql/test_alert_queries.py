@@ -182,3 +182,10 @@ def test_an_error_in_a_window_comes_and_goes_with_its_rows(cluster):
             outcome = run_when_live(connection, "SELECT * FROM sums")
             assert (outcome.code if isinstance(outcome, Failure) else None) == code, outcome
     eventually(lambda: cluster.sql("SELECT * FROM skewproof.errors WHERE view LIKE 'sums%'") == [])
+
+
+def test_a_series_is_not_computed_for_a_row_that_a_case_leaves_out(cluster):
+    cluster.sql("CREATE TABLE steps (k INT); INSERT INTO steps VALUES (0), (3)")
+    last = "CASE WHEN k <> 0 THEN (SELECT max(g) FROM generate_series(1, 9, k) g) END"
+    cluster.sql(f"CREATE MATERIALIZED VIEW last_steps AS SELECT k, {last} AS last FROM steps")
+    assert cluster.sql("SELECT * FROM last_steps ORDER BY k") == [(0, None), (3, 7)]

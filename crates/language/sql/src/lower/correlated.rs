@@ -15,7 +15,7 @@ use std::mem::take;
 use super::block::Block;
 use super::{Lowering, Result, boolean, is_null, is_same, not};
 use crate::bind::{NOW, Named};
-use crate::plan::{ColumnId, Computation, JoinKind, Plan, Quantifier};
+use crate::plan::{ColumnId, Computation, JoinKind, Plan, Quantifier, SetCall, SetFunction};
 use crate::{Expr, Operator, Statistic, Type};
 
 /// What a subquery answers, for every outer row at once.
@@ -258,9 +258,10 @@ impl Lowering<'_> {
     }
 
     pub(super) fn plan_may_fail(&self, plan: &Plan) -> bool {
-        plan.nodes()
-            .flat_map(Plan::expressions)
-            .any(|it| self.may_fail(it))
+        let is_series = |call: &SetCall| matches!(call.function, SetFunction::Series { .. });
+        (plan.nodes())
+            .any(|it| matches!(it, Plan::Expand { calls, .. } if calls.iter().any(is_series)))
+            || (plan.nodes().flat_map(Plan::expressions)).any(|it| self.may_fail(it))
     }
 
     /// Whether a row can make `expr` fail. This overlooks the clock, a sum that outgrows 38 digits, and
