@@ -8,6 +8,13 @@ import pytest
 from support.harness import Cluster, eventually
 
 
+def await_checkpoint(cluster: Cluster) -> None:
+    [(written,)] = cluster.sql("SELECT current_version()")
+    # Without new input, a cluster that has saved everything already would not do so again.
+    cluster.sql("CREATE STREAM later (k INT); INSERT INTO later VALUES (0)")
+    eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE version >= {written}"))
+
+
 def test_a_table_keeps_the_sign_of_zero(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, f DOUBLE PRECISION, r REAL)")
     cluster.sql("CREATE MATERIALIZED VIEW below AS SELECT k FROM t WHERE atan2(f, -1) < 0")
@@ -36,8 +43,7 @@ def test_the_sign_of_zero_is_restored_from_a_checkpoint(tmp_path: Path) -> None:
     with Cluster(tmp_path, "--checkpoint-interval-ms", 300, workers=1) as cluster:
         cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, dense DOUBLE PRECISION, sparse DOUBLE PRECISION)")
         cluster.sql("INSERT INTO t VALUES (0, '-0', '-0'), (1, 'NaN', NULL)")
-        [(written,)] = cluster.sql("SELECT current_version()")
-        eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE version >= {written}"))
+        await_checkpoint(cluster)
         cluster.crash()
         cluster.start()
         cluster.await_rows("SELECT dense::text, sparse::text FROM t ORDER BY k", [("-0", "-0"), ("NaN", None)])
@@ -121,8 +127,7 @@ def test_a_views_rows_keep_the_sign_of_zero(tmp_path: Path, kind: str) -> None:
         assert cluster.sql("SELECT max(f)::text FROM signs_3") == [("-0",)]
         assert cluster.sql("SELECT count(*) FROM signs_0 WHERE f = 0") == [(5,)]
         assert cluster.sql("SELECT count(*) FROM signs_0 WHERE atan2(f, -1) < -3") == [(3,)]
-        [(written,)] = cluster.sql("SELECT current_version()")
-        eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE version >= {written}"))
+        await_checkpoint(cluster)
         cluster.crash()
         cluster.start()
         check()
