@@ -135,6 +135,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Separate machines](separate-machines.md): the cluster across a real network.
 - [The `lifecycle` feed on ten machines](ten-machines.md): what a loss costs the dashboards, tables for 30 minutes, and many views, all at full size.
 - [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
+- [A review of remembered plans, exports and alerts](review-of-readers.md): what was tried, and what was not.
 
 ## Running it
 

@@ -31,6 +31,42 @@ Eight workers were cheaper with them, although that run also drew a better plan.
 
 **The coordinator** spent half its time comparing names in a tree of nodes. It also worked out which version every worker had applied, twice, for each of 2,000 reports of positions a second.
 
+## Shared threads, and fewer versions
+
+These runs are of 094e664, in the same way, each on a new seed. That build also has producers' channels, larger entries of the log and cheaper subscriptions, which account for much of the gateway's and the log's gain.
+
+| processes × workers | view | all cores | workers | gateway | routers | log | coordinator | state | all memory | p99, ms | worst second |
+|---|---|---|---|---|---|---|---|---|---|---|---|
+| 10 × 20, a cut every 28 ms | `peaks` | 6.08 | 2.73 | 1.94 | 0.90 | 0.38 | 0.13 | 1.2 GB | 4.1 GB | 104 | 162 |
+| 10 × 20 | `peaks` | 4.38 | 1.95 | 1.36 | 0.68 | 0.30 | 0.10 | 1.3 GB | 4.2 GB | 118 | 162 |
+| 10 × 20 | `task_peaks` | 7.35 | 4.46 | 1.83 | 0.65 | 0.32 | 0.10 | 2.3 GB | 5.8 GB | 196 | 337 |
+| 200 × 1 | `peaks` | 6.83 | 3.78 | 1.60 | 0.99 | 0.30 | 0.16 | 1.3 GB | 6.0 GB | 120 | 157 |
+| 200 × 1 | `task_peaks` | 11.03 | 7.20 | 2.36 | 1.01 | 0.30 | 0.15 | 2.3 GB | 7.5 GB | 307 | 469 |
+| 8 × 1 | `peaks` | 3.09 | 0.97 | 1.46 | 0.40 | 0.20 | 0.05 | 0.9 GB | 3.1 GB | 83 | 214 |
+| 8 × 1 | `task_peaks` | 3.70 | 1.50 | 1.56 | 0.39 | 0.20 | 0.06 | 1.2 GB | 3.5 GB | 96 | 148 |
+| 50 × 20 | `peaks` | 5.89 | 3.35 | 1.30 | 0.74 | 0.28 | 0.22 | 1.8 GB | 6.7 GB | 261 | 333 |
+| 1,000 × 1 | `peaks` | 14.28 | 9.82 | 1.94 | 1.70 | 0.37 | 0.45 | 1.9 GB | 15.2 GB | 839 | 1,143 |
+
+**Sharing 40 threads among 200 workers** took them from 3.19 to 2.73 cores, if nothing else between the two builds moved that figure.
+
+**A cut every 50 ms instead of 28** saves 1.7 cores, and adds 14 ms to p99. That is a real trade, and we chose the cores, since nobody notices 14 ms. `--cut-interval-ms` makes the other choice.
+The two runs also divide each role's cost into a part for versions and a part for records:
+
+| role | cores for `peaks` | for versions | for records | roofline, estimated | what the rest is |
+|---|---|---|---|---|---|
+| workers | 1.95 | 1.02 | 0.93 | 0.4 | Each version finds a cell's code and data cold, and wakes it for a second round. Records wait for memory, and leave undo records and checkpoints. |
+| gateway | 1.36 | 0.76 | 0.60 | 0.8 | A write to each of 350 sockets for each version, and 400 requests to cells. |
+| routers | 0.68 | 0.29 | 0.39 | 0.15 | Up to 6,400 sections in a version. Finding the cell of a row of a split takes about 35 ns. |
+| log | 0.30 | 0.10 | 0.20 | 0.2 | Appends to the control log, and sending them to its readers. |
+| coordinator | 0.10 | 0.04 | 0.06 | 0.05 | Reviews of all workers, 40 times a second. |
+
+The last column comes from a profile of the earlier build. `task_peaks` has not been profiled, and its workers cost more than twice as much.
+
+## Twenty million events a second were not held
+
+One process of 16 workers and four routers, with `--grow 10 --range 30s`, took about 11 million events a second. The run was 53 s stale when measuring began.
+The range was nearly empty by its end, so its checks compared no rows. No role filled the host, and we have not found whether the disk, the routers or their credit was the limit.
+
 ## Wrong guesses
 
 - A tenth of all samples were in mimalloc's fast path, waiting for the next free block to come from memory. We put a stack of recently freed blocks in front of it for each thread (bbb52c2).
