@@ -147,6 +147,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [A stored format that can change](stored-format.md): fields by name, and replaying an old log with the code that wrote it.
 - [Backups under load](backups.md): a lease on what the state needs, and keeping offsets in a new log.
 - [A review of upgrades and backups](review-of-upgrades-and-backups.md): two backups that succeeded and could not be restored whole, and one that could never be taken.
+- [A review of ALTER and the new input](review-of-altering.md): seven faults, all in code that still held the old columns or name.
 - [Several workers in one process](workers-in-one-process.md): parcels, shared threads, and what must treat them as failing together.
 - [What a version costs](cost-of-a-version.md): huge pages, the time between cuts, and each role beside its roofline.
 - [Many nodes on one host](processes.md): ports, discovery, and starting 1,000 workers.

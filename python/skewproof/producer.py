@@ -12,6 +12,8 @@ from urllib.parse import quote, urlencode
 from skewproof.bodies import Batch, Records, batches
 from skewproof.gateways import Gateways, Rejected
 
+UNKNOWN_COLUMN = "expected a column of "
+
 
 @dataclasses.dataclass(frozen=True)
 class Saved:
@@ -58,8 +60,9 @@ class Producer:
                 if error.status == 413 and len(batch) > 1:
                     self._pending.extendleft(reversed(self._pending.popleft().split(2)))
                     continue
-                # A bad record keeps every attempt from being saved. A token may have been good for an earlier one.
-                if error.status in (400, 413) or self._unused_from <= self.sequence:
+                # A bad value keeps every attempt from being saved. A token or a column may have been there for an earlier one.
+                is_bad = error.status in (400, 413) and UNKNOWN_COLUMN not in str(error)
+                if is_bad or self._unused_from <= self.sequence:
                     self._pending.clear()
                 if error.row:
                     row = error.row + self.sequence - first

@@ -62,6 +62,26 @@ def test_records_whose_answer_is_lost_count_once_and_keep_their_numbers(cluster,
     assert cluster.sql("SELECT * FROM found") == [(count + 1, sum(range(count + 1)))]
 
 
+def test_a_dropped_column_frees_no_number_that_may_be_used(cluster, monkeypatch):
+    cluster.sql("CREATE TABLE narrowed (n INT, note TEXT)")
+    attempt = Gateways._attempt
+
+    def lose_the_answer(*arguments):
+        if (answer := attempt(*arguments)).status == 200:
+            cluster.sql("ALTER TABLE narrowed DROP COLUMN IF EXISTS note")
+            raise ConnectionResetError
+        return answer
+
+    with closing(skewproof.Client(cluster.http_urls).producer("narrowed")) as producer:
+        with monkeypatch.context() as patch, pytest.raises(skewproof.Rejected, match="note"):
+            patch.setattr(Gateways, "_attempt", lose_the_answer)
+            producer.send([{"n": 1, "note": "saved"}])
+        # With the first record's number, this one would be discarded as a repeat.
+        with pytest.raises(skewproof.Rejected, match="note"):
+            producer.send([{"n": 2}])
+        assert producer.pending == 2
+
+
 def test_a_subscriber_and_a_producer_outlive_each_gateway(tmp_path):
     with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s")

@@ -50,6 +50,23 @@ def test_records_do_not_go_to_a_stream_whose_name_differs_in_case(cluster, relay
     assert eventually(lambda: cluster.sql(where)) == [("Twin",)]
 
 
+@pytest.mark.parametrize(
+    "stream, column, query, record",
+    [("lenient", "new", "?unknown=ignore", {"k": 1, "new": 7}), ("nested", "r.new", "", {"r": {"k": 1, "new": 7}})],
+    ids=["unknown=ignore", "nested"],
+)
+def test_the_field_of_a_new_column_is_not_passed_over(cluster, relay, stream, column, query, record):
+    cluster.sql(f'CREATE STREAM {stream} ("{column.replace("new", "k")}" INT)')
+
+    def post():
+        headers = {"Content-Type": "application/x-ndjson"}
+        return cluster.request("POST", f"/v1/streams/{stream}/records{query}", ndjson([record]), headers, gateway=1)[0] == 200
+
+    behind(cluster, relay, f'ALTER STREAM {stream} ADD "{column}" INT', lambda: eventually(post))
+    cluster.sql(f'CREATE MATERIALIZED VIEW {stream}_values AS SELECT DISTINCT "{column}" FROM {stream}')
+    assert eventually(lambda: cluster.sql(f"SELECT * FROM {stream}_values")) == [(7,)]
+
+
 def test_sql_is_bound_to_what_names_mean_now(cluster, relay):
     cluster.sql("CREATE STREAM halves (x DOUBLE PRECISION)")
     patiently(lambda: cluster.sql("INSERT INTO halves VALUES (2.5)"))

@@ -120,6 +120,26 @@ def test_a_commit_that_stops_leaves_the_original_or_its_copy(
     assert set(AT_FIRST) <= set(patiently(lambda: cluster.sql("SELECT * FROM t UNION SELECT * FROM kept")))
 
 
+@pytest.mark.parametrize(
+    "source, removal",
+    [
+        ("t", "ALTER TABLE t RENAME TO scratch; DROP TABLE scratch"),
+        ("t", "ALTER TABLE t DROP COLUMN v"),
+        ("shown", "CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT k FROM t"),
+    ],
+    ids=["renamed and dropped", "a column is dropped", "a view is replaced"],
+)
+def test_a_copy_is_saved_before_its_original_is_altered(
+    cluster: Cluster, db: Session, failing_step: str, source: str, removal: str
+) -> None:
+    if source == "shown":
+        db.execute("CREATE MATERIALIZED VIEW shown AS SELECT * FROM t")
+    script = f"INSERT INTO kept SELECT * FROM {source}; {removal}; {failing_step}; UPDATE kept SET v = lower(v)"
+    with pytest.raises(errors.TransactionResolutionUnknown, match="is suspended"):
+        patiently(lambda: db.execute(script))
+    assert patiently(lambda: cluster.sql("SELECT * FROM kept ORDER BY k")) == AT_FIRST
+
+
 def test_a_commit_that_has_no_safe_order_saves_nothing(cluster: Cluster, db: Session) -> None:
     script = """INSERT INTO kept SELECT * FROM t WHERE k = 1; DELETE FROM t WHERE k = 1;
                 INSERT INTO t SELECT * FROM kept WHERE k = 9; DELETE FROM kept WHERE k = 9"""

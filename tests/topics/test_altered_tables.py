@@ -153,3 +153,15 @@ def test_a_topic_that_a_stock_partitioner_wrote_is_applied_again_whatever_it_has
     cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
     cluster.await_rows(f"SELECT count(*) FROM {table}", [(900,)])
     assert cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE error LIKE '%key_partition%'") == []
+
+
+def test_a_message_that_follows_an_alter_fills_the_new_column(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(0, {"c0": 0})])
+    table = topic.table(cluster, "id INT PRIMARY KEY, c0 INT")
+    for n in range(1, 5):
+        topic.await_copied(cluster, table)
+        cluster.sql(f"ALTER TABLE {table} " + (f"ADD c{n} INT" if n % 2 else f"RENAME c{n - 1} TO c{n}"))
+        topic.send([(n, {f"c{n}": n})])
+        topic.await_copied(cluster, table)
+        assert cluster.sql(f"SELECT c{n} FROM {table} WHERE id = {n}") == [(n,)]

@@ -123,6 +123,20 @@ def test_a_renamed_view_keeps_its_inner_views_and_its_subscribers(cluster: Clust
     assert {name[0] for (name,) in cluster.sql("SELECT view FROM skewproof.views")} == {"v"}
 
 
+def test_a_subscription_keeps_to_a_renamed_column_when_its_table_gains_another(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, a INT); INSERT INTO t VALUES (1, 10)")
+    subscribe, values = "SUBSCRIBE (SELECT k, a FROM t)", []
+    with cluster.connect() as connection, pytest.raises(errors.UndefinedColumn), connection.cursor().copy(subscribe) as copy:
+        added = (row[-1] for row in copy.rows() if row[1] == "1")
+        values.append(next(added))
+        cluster.sql("ALTER TABLE t RENAME a TO old; ALTER TABLE t ADD a INT")
+        cluster.sql("UPDATE t SET old = 11, a = 99")
+        values.append(next(added))
+        cluster.sql("ALTER TABLE t DROP old, DROP a")
+        list(added)
+    assert values == ["10", "11"]
+
+
 def test_a_transaction_never_mixes_two_shapes_of_a_table(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
     for script in (
@@ -140,6 +154,28 @@ def test_a_transaction_never_mixes_two_shapes_of_a_table(cluster: Cluster) -> No
         with pytest.raises(errors.SerializationFailure):
             mixed.execute("INSERT INTO t VALUES (6, 6)")
     assert cluster.sql("SELECT * FROM t ORDER BY k") == [(3, None), (5, 5)]
+
+
+@pytest.mark.parametrize("change", ["DROP a, ADD c INT", "DROP a", "ADD c INT"])
+def test_a_transaction_never_reads_its_own_rows_under_other_columns(cluster: Cluster, change: str) -> None:
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, a INT, b INT)")
+    with cluster.connect(1) as early, cluster.connect(1) as pinned:
+        early.execute("BEGIN; INSERT INTO t VALUES (1, 10, 20)")
+        pinned.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        cluster.sql(f"ALTER TABLE t {change}")
+        pinned.execute("INSERT INTO t (k, b) VALUES (2, 20)")
+        for session in early, pinned:
+            with pytest.raises(errors.SerializationFailure):
+                session.execute("SELECT k, b FROM t")
+
+
+def test_a_value_is_not_saved_in_a_column_that_another_session_added_with_another_type(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM s (k INT)")
+    with cluster.connect() as session:
+        session.execute("BEGIN; ALTER STREAM s ADD IF NOT EXISTS x FLOAT8; INSERT INTO s VALUES (1, 1.5)")
+        cluster.sql("ALTER STREAM s ADD x INT")
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("COMMIT")
 
 
 def test_impossible_changes_are_refused_by_name(cluster: Cluster) -> None:

@@ -326,6 +326,9 @@ impl Copier {
             if !(gathering.is_continuous(&mut lookups)? && may_save(&mut gathering)?) {
                 break;
             }
+            if !(is_idle || self.confirm_columns(stop)) {
+                break;
+            }
             checked = Instant::now();
             let (mut bad, mut good) = (Vec::new(), Vec::new());
             for stretch in gathering.stretches() {
@@ -465,6 +468,22 @@ impl Copier {
             false => Feed::as_fetched(reading),
         };
         Ok((gathering, feed))
+    }
+
+    /// Waits until a catalog that is newer than the fetched messages gives the stream no other columns.
+    /// A field of a new column would be passed over. Returns false if the copier was stopped first, as
+    /// it soon is after an `ALTER`.
+    fn confirm_columns(&self, stop: &Stop) -> bool {
+        let own = &self.stream;
+        let is_altered = |it: &Arc<Stream>| it.id == own.id && it.schema() != own.schema();
+        while !(self.runtime.block_on(self.client.fresh_catalog()))
+            .is_ok_and(|catalog| !catalog.streams().any(is_altered))
+        {
+            if stop.comes_within(PAUSE_AFTER_REFUSAL) {
+                return false;
+            }
+        }
+        true
     }
 
     /// Retries until each partition's requests are saved. Returns false if the copier was stopped

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use skewproof_gateway::Client;
 use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
@@ -49,7 +49,11 @@ fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
     let is_own =
         |view: &&Arc<View>| view.streams().any(|it| it.id == stream.id) && view.table().is_some();
     let view = catalog.view(&stream.name).filter(is_own);
-    view.cloned().context("the table is gone")
+    let view = view.context("the table is gone")?;
+    let [now, known] = [view.visible_columns(), stream.declared_columns()]
+        .map(|columns| columns.iter().map(|it| it.ty));
+    ensure!(now.eq(known), "the table's columns have changed");
+    Ok(view.clone())
 }
 
 /// Reads the highest value in one column of a table's view.

@@ -77,6 +77,15 @@ struct Head {
     format: Result<Reading, Rejection>,
 }
 
+impl Head {
+    /// A path leads through objects whose other fields are ignored.
+    fn may_ignore_fields_of(&self, stream: &Stream) -> bool {
+        (self.parameters.as_ref()).is_ok_and(|it| it.unknown == Some(Unknown::Ignore))
+            || !stream.mapping.paths.is_empty()
+            || stream.columns.iter().any(|it| it.name.contains('.'))
+    }
+}
+
 /// The query string. An unknown name is refused, so that a misspelt one cannot turn off deduplication.
 #[derive(Clone, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -214,14 +223,17 @@ impl Ingest {
     ///
     /// This gateway's catalog may be old. It is relied on only for records that fit a stream of
     /// exactly that name, since saving them confirms the stream, and harms nothing if it has been
-    /// dropped. Every other answer waits for a catalog that is newer than the request.
+    /// dropped. Every other answer waits for a catalog that is newer than the request. So does a request
+    /// in which a field may be passed over, since that field's column may just have been added.
     async fn resolve(
         &self,
         head: &Head,
         body: Result<&Bytes, &Rejection>,
     ) -> Result<(Arc<Stream>, Records), Rejection> {
         let mut tried = None;
-        if let Some(stream) = self.client.catalog().stream(&head.stream) {
+        if let Some(stream) = self.client.catalog().stream(&head.stream)
+            && !head.may_ignore_fields_of(stream)
+        {
             let records = self.records(head, stream, body).await;
             if records.as_ref().is_ok_and(|it| it.batch.num_rows() > 0) {
                 return Ok((stream.clone(), records?));

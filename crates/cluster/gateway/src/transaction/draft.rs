@@ -23,7 +23,8 @@ pub(super) struct Definition {
     /// The ids of what it dropped from the cluster's catalog when its client sent it. It may never
     /// drop anything else, such as a table that has taken the same name since.
     pub dropped: BTreeSet<u64>,
-    /// The names of the streams, tables and views that it drops, be they the transaction's own.
+    /// The names of the streams, tables and views that it drops, renames or replaces, be they the
+    /// transaction's own. A table that gains or loses a column is replaced.
     pub ended: BTreeSet<String>,
     /// About the memory of this one and all those before it.
     pub total_bytes: usize,
@@ -122,7 +123,7 @@ impl Changes {
         let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
         held.definitions.push(Arc::new(Definition {
             dropped: dropped_from(&tried.base, &defined),
-            ended: names_dropped(&before, &defined),
+            ended: names_ended(&before, &tried.catalog),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
         }));
@@ -237,9 +238,13 @@ fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
     ids.filter(|id| defined.dropped.contains(id)).collect()
 }
 
-fn names_dropped(before: &Catalog, defined: &Defined) -> BTreeSet<String> {
-    let streams = before.streams().map(|it| (it.id, &it.name));
-    let all = streams.chain(before.views().map(|it| (it.id, &it.name)));
-    let dropped = all.filter(|(id, _)| defined.dropped.contains(id));
-    dropped.map(|(_, name)| name.clone()).collect()
+/// The names that no longer stand for what they did `before`.
+fn names_ended(before: &Catalog, after: &Catalog) -> BTreeSet<String> {
+    let streams = (before.streams())
+        .filter(|old| after.stream(&old.name).is_none_or(|it| it.id != old.id))
+        .map(|it| &it.name);
+    let views = (before.views())
+        .filter(|old| after.view(&old.name).is_none_or(|it| it.id != old.id))
+        .map(|it| &it.name);
+    streams.chain(views).cloned().collect()
 }

@@ -112,7 +112,7 @@ impl Changes {
         let (stream, mut rows, batches) = match self.held()?.written_to(name) {
             None => return Ok(Arc::default()),
             Some(written) => {
-                let stream = written.target(draft.catalog())?;
+                let stream = written.unaltered_target(draft.catalog())?;
                 written.extent.is_read = written.has_records();
                 let rows = written.own_rows.take().unwrap_or_default();
                 let batches = written.since(rows.records);

@@ -27,10 +27,7 @@ impl Changes {
     pub fn writer(&self, draft: &Draft, stream: &Arc<Stream>) -> Result<Writer, SqlError> {
         let mut held = self.held()?;
         if let Some(earlier) = held.written_to(&stream.name) {
-            if earlier.target(draft.catalog())?.schema() != earlier.stream.schema() {
-                let why = format!("another session has altered \"{}\" meanwhile", stream.name);
-                return Err(unsaved(SqlError::new("40001", why)));
-            }
+            earlier.unaltered_target(draft.catalog())?;
         } else {
             (held.written).push(Written::new(stream.clone(), draft.is_new_stream(stream)));
         }

@@ -183,7 +183,11 @@ impl Written {
         let own = &self.stream;
         let is_meant = |it: &&Arc<Stream>| match self.is_new {
             true => it.columns == own.columns && it.lengths == own.lengths && it.table == own.table,
-            false => it.id == own.id && it.name_reused_since(&own.schema()).is_none(),
+            false => {
+                it.id == own.id
+                    && it.name_reused_since(&own.schema()).is_none()
+                    && types_agree(own, it)
+            }
         };
         catalog.stream(&own.name).filter(is_meant).ok_or_else(|| {
             let (noun, name) = (own.noun(), &own.name);
@@ -192,6 +196,16 @@ impl Written {
             );
             unsaved(SqlError::new("40001", why))
         })
+    }
+
+    /// The same for a statement that reads or adds to these records, and so knows their columns by position.
+    pub fn unaltered_target<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Stream>, SqlError> {
+        let stream = self.target(catalog)?;
+        if stream.schema() != self.stream.schema() {
+            let why = format!("another session has altered \"{}\" meanwhile", stream.name);
+            return Err(unsaved(SqlError::new("40001", why)));
+        }
+        Ok(stream)
     }
 
     pub fn add(&mut self, batch: &RecordBatch) -> Result<(), SqlError> {
@@ -260,6 +274,13 @@ impl Written {
     pub fn into_batches(self) -> Result<Vec<RecordBatch>, SqlError> {
         settle(&self.stream, self.batches)
     }
+}
+
+/// Another session may have given another type to a column that `own` got by `ADD COLUMN IF NOT EXISTS`.
+fn types_agree(own: &Stream, now: &Stream) -> bool {
+    own.columns.iter().enumerate().all(|(at, column)| {
+        (now.column_in(own.slot(at))).is_none_or(|at| now.columns[at].ty == column.ty)
+    })
 }
 
 fn settle(stream: &Stream, batches: Vec<RecordBatch>) -> Result<Vec<RecordBatch>, SqlError> {

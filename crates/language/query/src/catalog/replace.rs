@@ -177,7 +177,15 @@ impl Catalog {
         let mut find = |index: usize, ty| {
             let old = &selection.view.columns[index];
             let mut columns = view.columns.iter();
-            let found = columns.position(|new| (&new.name, new.ty) == (&old.name, old.ty));
+            let found = match selection.view.table() {
+                // A table's columns may have been renamed since, but they keep their slots.
+                Some(table) if index < table.columns.len() => {
+                    let slot = selection.view.aliases[0].stream.slot(index);
+                    let found = view.aliases[0].stream.column_in(slot);
+                    found.filter(|at| *at < view.visible_columns().len())
+                }
+                _ => columns.position(|new| (&new.name, new.ty) == (&old.name, old.ty)),
+            };
             missing = missing.or(found.is_none().then_some(old));
             Expr::Column(found.unwrap_or_default(), ty)
         };
