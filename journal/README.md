@@ -21,6 +21,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [The join inside a cell](join.md): its layout, and what it costs in time and memory.
 - [Making the join faster](join-speed.md): the profiles, and the races against other engines.
 - [Rows that freeze](frozen-rows.md): single rows in packed segments, against pages, groups, Parquet and an LSM tree.
+- [A review of splits in place, packs and disks](review-of-packs-and-splits.md): where they meet frozen rows.
 - [Keys that fan out](heavy-keys.md): applying a heavy key's changes on reading, against spreading it.
 - [Rows that leave](signed-rows.md): replacing terms instead of subtracting changes, freeing rows, and what other views pay for it.
 - [Serving](serving.md): merging a group's parts on read, and making that cheap for many dashboards.

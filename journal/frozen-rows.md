@@ -51,3 +51,12 @@ So a table has about one segment for each round, 70 to 90 at six times its memor
 - **Freezing raised the memory that it was judged by.** A result's row, its place in the index and its text stay until old versions go. Counting those began more rounds, which thawed small segments, which took more memory, and a table refused input for up to 15 s at a time.
   They now count as spare, and a round may thaw only an eighth of its table.
 - **`memcmp` of two empty slices** was the suspect for 9% of a worker's time in that function, which left the profile once they were compared by a loop.
+- **A burst left memory behind.** A few hot rows kept each page, and the dictionary never shrank, so a table stayed at over twice its limit. Empty chunks of the dictionary are now given back, and a calm cell that holds too much freezes every row once.
+  The first guard against repeating that, a third more memory than at the last time, let one run in three stay large. It now counts tasks.
+- **A passing excess suspended views.** Four views that grow in one version each believe that the whole budget is theirs. The worker now gives them time to freeze.
+
+## What is not known
+
+Three large runs were cut off by their time limits: Zipf-drawn changes to a table of nine times its memory, a preload of 150 million tasks, and `peaks --tables --range 24h` at a thousandth of the fleet.
+In the last, workers of 32 MiB suspended the view during its head start, which takes 4.6 GB without a limit. That was before the last two fixes, and the cause was not confirmed.
+The speed of state that fits in memory was not timed against the build before this work.

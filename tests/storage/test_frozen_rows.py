@@ -113,3 +113,16 @@ def test_a_view_is_suspended_once_its_frozen_rows_reach_their_limit_too(tmp_path
                 cluster.await_rows("SELECT count(*) FROM v", [(step * STEP,)])
         cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'v'", [("suspended",)])
         cluster.await_rows("SELECT * FROM total", [(80 * STEP,)])
+
+
+def test_one_request_that_takes_several_views_past_the_limit_suspends_none(tmp_path):
+    rows = 100_000
+    with Cluster(tmp_path, *FLAGS, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k BIGINT)")
+        for number in range(4):
+            cluster.sql(f"CREATE MATERIALIZED VIEW v{number} AS SELECT k + {number} AS k, count(*) FROM s GROUP BY 1")
+        Feed(cluster).send("s", "k", [(k,) for k in range(rows)])
+        for number in range(4):
+            cluster.await_rows(f"SELECT count(*) FROM v{number}", [(rows,)])
+        cluster.await_rows("SELECT count(*) FROM skewproof.workers WHERE frozen_bytes > 0", [(4,)])
+        assert "suspended" not in (tmp_path / "output/coordinator-0.log").read_text()

@@ -37,6 +37,8 @@ use crate::schedule::{FairQueue, Kind};
 
 /// A view's first cells are sampled once they take one part in this many of the memory limit.
 const SAMPLED_IN_BACKFILL_DIVISOR: u64 = 4;
+/// A worker that may freeze rows is over its memory limit for this long before it drops a view.
+const FREEZING_AWAITED_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Cells {
@@ -700,6 +702,14 @@ impl Cells {
         let Some((view, setback)) = limits::setback(&footprints, memory_limit) else {
             return work;
         };
+        // Cells freeze at the ends of their tasks, and learn only now that others have grown too.
+        if matches!(setback, Setback::Memory(limit) if limits::may_freeze_back(&footprints, limit))
+            && now < overfull_since + FREEZING_AWAITED_FOR
+            && self.cells.values().any(|it| it.allowance.is_some())
+        {
+            self.overfull_since = Some(overfull_since);
+            return work;
+        }
         // Without a sample, the coordinator could not tell whether another plan would fit.
         if matches!(setback, Setback::Memory(limit) if limits::is_barely_over(&footprints, limit))
             && now < overfull_since + timing::LAST_SAMPLE_AWAITED_FOR

@@ -14,6 +14,11 @@ const WATCHED_FROM: f64 = 0.5;
 /// A round begins at this share, and aims for the next.
 const ROUND_FROM: f64 = 0.8;
 const ROUND_TO: f64 = 0.62;
+/// A burst may leave a few rows on each of many pages. Once a calm cell holds this many times its
+/// allowance, all its rows freeze, so that the pages can be given back. Those in use thaw side by side.
+const SWEEP_FROM: f64 = 1.33;
+/// That waits for this many tasks. If it does not help, it is tried again at longer and longer intervals.
+const TASKS_BEFORE_SWEEP: usize = 16;
 /// One part in this many of the allowance holds what has lately been read from segments.
 const CACHE_DIVISOR: usize = 8;
 /// After a round that froze next to nothing, the next waits until the cell has grown by this share.
@@ -73,6 +78,8 @@ pub struct Freezer {
     rows_before_round: usize,
     /// No round begins until it is this large, or has ended this many more tasks.
     rests_until: (usize, u32),
+    /// How many calm tasks have ended since it began to hold far more than it needs.
+    wasteful_tasks: usize,
 }
 
 impl Freezer {
@@ -93,9 +100,14 @@ impl Freezer {
         cell.set_cache_bytes(allowed / CACHE_DIVISOR);
         self.rests_until.1 = self.rests_until.1.saturating_sub(1);
         let has_rested = bytes >= self.rests_until.0 || self.rests_until.1 == 0;
-        if fullness >= ROUND_FROM && has_rested && !cell.is_freezing() {
+        let sweeps = fullness < 1.0 && !cell.is_freezing() && self.takes_sweep(cell, allowed);
+        if sweeps || (fullness >= ROUND_FROM && has_rested && !cell.is_freezing()) {
             self.rows_before_round = cell.frozen_size().rows;
-            cell.begin_freezing(1.0 - ROUND_TO / fullness);
+            cell.begin_freezing(if sweeps {
+                1.0
+            } else {
+                1.0 - ROUND_TO / fullness
+            });
         }
         let grown = bytes.saturating_sub(std::mem::replace(&mut self.bytes, bytes));
         if !cell.is_freezing() {
@@ -109,6 +121,19 @@ impl Freezer {
         if !cell.is_freezing() {
             self.end_round(cell);
         }
+    }
+
+    fn takes_sweep(&mut self, cell: &Cell, allowed: usize) -> bool {
+        let held = cell.state_bytes() - cell.frozen_size().unsaved_bytes;
+        let is_calm = cell.undo_bytes() <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
+        if held as f64 <= SWEEP_FROM * allowed as f64 {
+            self.wasteful_tasks = 0;
+            return false;
+        }
+        self.wasteful_tasks += usize::from(is_calm);
+        is_calm
+            && self.wasteful_tasks >= TASKS_BEFORE_SWEEP
+            && self.wasteful_tasks.is_power_of_two()
     }
 
     fn end_round(&mut self, cell: &Cell) {

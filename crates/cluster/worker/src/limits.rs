@@ -24,6 +24,8 @@ const WORTH_SUSPENDING_DIVISOR: u64 = 10;
 const SPARED_DIVISOR: u64 = 4;
 /// A worker may pass its limit by this much while it waits to sample the cells that it is about to drop.
 const SAMPLING_SLACK_BYTES: u64 = 32 << 20;
+/// And by this much while its cells may yet freeze their way back under.
+const FREEZING_SLACK_BYTES: u64 = 256 << 20;
 /// Old versions may take this much, and twice what the newest takes. That is enough for any one of them.
 const HELD_BASE_BYTES: u64 = 64 << 20;
 
@@ -67,6 +69,11 @@ pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setba
 /// Whether the worker is so little over `limit` that dropping a view can wait for a moment.
 pub fn is_barely_over(views: &[Footprint], limit: u64) -> bool {
     state_bytes(views).saturating_sub(limit) < SAMPLING_SLACK_BYTES
+}
+
+/// Whether the worker is little enough over `limit` to give its cells time to freeze rows.
+pub fn may_freeze_back(views: &[Footprint], limit: u64) -> bool {
+    state_bytes(views).saturating_sub(limit) < FREEZING_SLACK_BYTES
 }
 
 /// Those of these views, each with its size, whose input is refused when a worker is at `limit`.

@@ -10,7 +10,7 @@ use std::cmp::Ordering;
 use std::hash::BuildHasher;
 use std::hint::select_unpredictable;
 use std::ops::RangeInclusive;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use hashbrown::HashTable;
 use skewproof_hash::Mixer;
@@ -24,6 +24,9 @@ pub(crate) const NULL: Word = 0;
 pub(crate) const SIGN: u64 = 1 << 63;
 pub(crate) const INFINITY: i64 = f64::INFINITY.to_bits().cast_signed();
 const CHUNK: usize = 1024;
+/// Stands in for every chunk whose values have all been dropped. A write makes a copy of it.
+static EMPTY_CHUNK: LazyLock<Arc<Vec<Value>>> =
+    LazyLock::new(|| Arc::new(vec![Value::Null; CHUNK]));
 
 /// Whether the word is a value by itself: neither NULL nor boxed.
 #[inline]
@@ -159,6 +162,24 @@ impl Boxes {
         self.len as Word
     }
 
+    fn give_back_empty_chunks(&mut self) {
+        for chunk in self.chunks.iter_mut().filter(|it| it.len() == CHUNK) {
+            if chunk.iter().all(Value::is_null) {
+                *chunk = Arc::clone(&EMPTY_CHUNK);
+            }
+        }
+    }
+
+    /// How many words are in chunks that have been given back.
+    fn given_back(&self) -> usize {
+        CHUNK
+            * self
+                .chunks
+                .iter()
+                .filter(|it| Arc::ptr_eq(it, &EMPTY_CHUNK))
+                .count()
+    }
+
     /// Gives a boxed word another value, and returns the one that it had.
     fn replace(&mut self, word: Word, value: Value) -> Value {
         let position = word as usize - 1;
@@ -225,12 +246,18 @@ impl Dictionary {
     }
 
     pub fn bytes(&self) -> usize {
-        self.boxes.len * size_of::<Value>() + self.words.allocation_size() + self.text_bytes
+        self.len() * size_of::<Value>()
+            + self.spare_bytes()
+            + self.words.allocation_size()
+            + self.text_bytes
     }
 
     /// The part of [`Self::bytes`] that later values will take.
     pub fn spare_bytes(&self) -> usize {
-        self.free.len() * size_of::<Value>()
+        match self.free.len() {
+            0 => 0,
+            free => (free - self.boxes.given_back()) * size_of::<Value>(),
+        }
     }
 
     /// How many values it holds.
@@ -245,6 +272,9 @@ impl Dictionary {
             self.text_bytes -= text_bytes(&self.boxes.replace(word.into(), Value::Null));
             self.free.push(word);
         }
+        self.boxes.give_back_empty_chunks();
+        // New values then fill the lowest chunks, and let the others empty.
+        self.free.sort_unstable_by(|a, b| b.cmp(a));
         (self.words).shrink_to(2 * self.words.len(), |&(hash, _)| widen(hash));
     }
 
