@@ -24,7 +24,7 @@ One seed of the random queries takes 11 s by itself, and took 216 s in the first
 Smaller causes:
 
 - An idle broker takes a sixth of a core, and each pytest worker kept three for its whole life. They now last for one module, and run without Java's optimising compiler.
-- Simulated time waits for a slow thread, so the simulator's threads have the lowest priority.
+- Simulated time waits for a slow thread, so the simulator's threads have the lowest priority. With more scenarios they became the tail of the run, so they now start at once, beside the other Rust tests.
 - DataFusion's planner and functions took 90 to 130 s each to optimise, and see little data in tests. They are not optimised there.
 
 Two more tests are marked `alone`, with their limits unchanged. One asserts that a read takes under 2 s. The other needs all of a worker's core for hundreds of inner views. Both also fail on 36e11a6 under load.
