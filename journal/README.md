@@ -142,7 +142,7 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 
 - [Changing columns, and keeping state](altering.md): slots in the log, and checkpoints that a new view inherits.
 - [Rolling upgrades](rolling-upgrades.md): one version of the messages for the cluster, which the leader activates.
-- [Sinks](sinks.md): a journal in a table, with the duplicate filter as its compare-and-swap.
+- [Sinks](sinks.md): a journal in a table, with the duplicate filter as its compare-and-swap. Not released.
 - [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
 - [Splitting the compiler](splitting-the-compiler.md): three crates, and one walk of the syntax tree.
 - [A stored format that can change](stored-format.md): fields by name, and replaying an old log with the code that wrote it.

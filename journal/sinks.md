@@ -1,6 +1,8 @@
 # Sinks
 
-**Decision.** Two gateways subscribe to a sink's view. They number its changes in a journal, which is an ordinary table, and deliver only what the journal has.
+**Not released.** Sinks can [miss a short alert](#what-remains), so their code, tests and page are on the branch `sinks`.
+
+**Design.** Two gateways subscribe to a sink's view. They number its changes in a journal, which is an ordinary table, and deliver only what the journal has.
 
 ## The problem
 
@@ -31,7 +33,7 @@ A gateway first kept only 4 MiB of unsaved changes. A burst then caused a gap lo
 ## What remains
 
 A sink is a subscriber, so it can skip versions. In one test run, an alert came and went in the 200 ms after a worker was killed. Reads of its key saw it, but the view was recovering a cell, and the sink never did.
-The test now holds each alert until it is in the journal, except where a gateway is lost. To miss nothing, a sink would have to get every version from the cells, as a view on a view does.
+That test fails about one run in three. To miss nothing, a sink would have to get every version from the cells, as a view on a view does.
 
 ## Cost
 

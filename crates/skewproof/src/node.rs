@@ -380,7 +380,33 @@ async fn play(args: &Args) -> Result<()> {
             };
             run_coordinator(args.config()?, args.open_log(true).await?, store, policy).await?
         }
-        Role::Gateway => run_gateway(args).await?,
+        Role::Gateway => {
+            let gate = args
+                .security
+                .folder()
+                .map(|folder| folder.gate())
+                .transpose()?;
+            let hosts = args.security.hosts(&args.config()?.advertise)?;
+            let limits = args.security.connection_limits();
+            let http_pool = process::batching_pool("http", args.http_threads())?;
+            let address = args.http_listen;
+            let http = http_pool.spawn(async move { bind(address) }).await??;
+            let sql = bind(args.sql_listen)?;
+            let client =
+                run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
+            let topics = args.source_topics()?;
+            skewproof_connectors::check_new_topics(&client, topics.clone());
+            let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
+            let served = client.clone();
+            tokio::spawn(crate::allocator::give_back_under_load(move || {
+                served.take_subscribers_load()
+            }));
+            tokio::select! {
+                outcome = tokio::spawn(copying) => outcome??,
+                outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,
+                outcome = http_pool.spawn(skewproof_http::serve(http, client, gate, hosts, limits)) => outcome??,
+            }
+        }
         Role::Log => {
             let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
             private::create_dir(dir)?;
@@ -396,39 +422,4 @@ async fn play(args: &Args) -> Result<()> {
         }
     }
     bail!("the {} stopped by itself", args.role.name())
-}
-
-/// Returns once any of a gateway's services has ended.
-async fn run_gateway(args: &Args) -> Result<()> {
-    let gate = args
-        .security
-        .folder()
-        .map(|folder| folder.gate())
-        .transpose()?;
-    let hosts = args.security.hosts(&args.config()?.advertise)?;
-    let limits = args.security.connection_limits();
-    let http_pool = process::batching_pool("http", args.http_threads())?;
-    let address = args.http_listen;
-    let http = http_pool.spawn(async move { bind(address) }).await??;
-    let sql = bind(args.sql_listen)?;
-    let client = run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
-    let topics = args.source_topics()?;
-    skewproof_connectors::check_new_topics(&client, topics.clone());
-    let sinking = skewproof_sinks::run(
-        client.clone(),
-        args.config()?.name,
-        topics.default_brokers.clone(),
-    );
-    let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
-    let served = client.clone();
-    tokio::spawn(crate::allocator::give_back_under_load(move || {
-        served.take_subscribers_load()
-    }));
-    tokio::select! {
-        outcome = tokio::spawn(copying) => outcome??,
-        outcome = tokio::spawn(sinking) => outcome?,
-        outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,
-        outcome = http_pool.spawn(skewproof_http::serve(http, client, gate, hosts, limits)) => outcome??,
-    }
-    Ok(())
 }

@@ -53,8 +53,6 @@ impl Client {
             self.until_built(view, defined.view.is_some()).await?;
         } else if let Some(view) = &defined.existing_view {
             self.until_name_is_built(view.clone()).await?;
-        } else if let Some(sink) = &defined.sink {
-            self.until_sink_has_begun(sink).await;
         }
         Ok(defined)
     }
@@ -129,7 +127,6 @@ impl Client {
     ) -> Result<Defined, SqlError> {
         let (mut is_stream_checked, mut checked, mut deadline) = (false, Checked::default(), None);
         let mut start = None;
-        let names_an_address = |it: &Defined| it.stream.is_some() || it.sink.is_some();
         loop {
             self.fresh_state().await?;
             let attempt = |state: &ControlState| {
@@ -149,7 +146,7 @@ impl Client {
                     return Err(dropping::undecided(refusal.message.clone()));
                 }
                 let is_checked =
-                    droppable.is_ok() && (is_stream_checked || !names_an_address(&defined));
+                    droppable.is_ok() && (is_stream_checked || defined.stream.is_none());
                 Ok((is_checked.then_some(definition), (is_checked, defined)))
             };
             let (is_logged, defined) = self.log_definition(author, submission, attempt).await?;
@@ -162,7 +159,7 @@ impl Client {
                 .check_droppable(&self.0.control.state(), &defined)
                 .await?;
             start = self.check_topic(&defined).await?;
-            is_stream_checked = names_an_address(&defined);
+            is_stream_checked = defined.stream.is_some();
         }
     }
 

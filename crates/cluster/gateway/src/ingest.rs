@@ -104,7 +104,6 @@ impl Client {
         let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
-        crate::outbox::check_writer(&state, known, &first.producer)?;
         let partition = home_of(
             &state,
             known,

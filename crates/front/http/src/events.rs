@@ -271,12 +271,6 @@ impl Feed {
 }
 
 /// The form in which NDJSON ingest would accept the value. Numbers keep all their digits.
-pub fn to_json(value: &Value, ty: Type) -> String {
-    let mut json = Vec::new();
-    write_json(value, ty, &mut json).expect("a vector takes any bytes");
-    String::from_utf8_lossy(&json).into_owned()
-}
-
 fn write_json(value: &Value, ty: Type, out: &mut Vec<u8>) -> io::Result<()> {
     fn serialise(value: impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
         Ok(serde_json::to_writer(out, &value)?)

@@ -29,7 +29,6 @@ pub use decode::{
     Compression, DECODER_COMMAND, Decoder, EmptyRows, Format, Reading, Scales, Unknown,
     decode_for_parent, decode_objects, offer_decoders,
 };
-pub use events::to_json;
 use futures::FutureExt;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;

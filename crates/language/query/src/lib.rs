@@ -34,9 +34,7 @@ mod view;
 pub use aggregation::{Aggregation, GroupedCall};
 pub use altered::{Marks, Past};
 pub use captured::SOURCE_PREFIX;
-pub use catalog::{
-    Catalog, CatalogChange, Defined, Destination, OUTBOX, PlainView, Replacement, Sink,
-};
+pub use catalog::{Catalog, CatalogChange, Defined, PlainView, Replacement};
 pub use column_test::{Accepted, ColumnTest};
 use effort::position_or_push;
 pub use effort::within_effort;

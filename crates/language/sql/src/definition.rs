@@ -12,7 +12,6 @@ use sqlparser::parser::{IsOptional, Parser};
 pub(crate) use self::alter::ColumnChange;
 use self::alter::alter;
 use crate::bind::Binder;
-use crate::catalog::SinkStatement;
 use crate::tokens::Unparsed;
 use crate::tokens::parse_word;
 use crate::topic::TopicOptions;
@@ -49,7 +48,6 @@ pub(crate) enum Definition {
     },
     View(ViewDefinition),
     PlainView(ViewDefinition),
-    Sink(SinkStatement),
     AlterView {
         name: String,
         if_exists: bool,
@@ -119,8 +117,6 @@ impl Definition {
         use Keyword::{ALTER, CREATE, DROP, MATERIALIZED, OR, REPLACE, STREAM, TABLE, VIEW};
         let definition = if parser.parse_keywords(&[CREATE, STREAM]) {
             stream(parser)
-        } else if SinkStatement::is_next(parser) {
-            SinkStatement::parse(parser).map(Self::Sink)
         } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
             view(parser, false).map(Self::View)
         } else if parser.parse_keywords(&[CREATE, OR, REPLACE, MATERIALIZED, VIEW]) {

@@ -129,8 +129,7 @@ async fn definition(State(client): State<Client>, Path(id): Path<u64>) -> Respon
 }
 
 async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
-    let (seen, sinks) = tokio::join!(observer.observe(), observer.client.sinks());
-    let text = metrics::render(&seen, &sinks);
+    let text = metrics::render(&*observer.observe().await);
     ([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text)
 }
 

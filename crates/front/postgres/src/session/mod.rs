@@ -401,7 +401,6 @@ pub(crate) fn owner(name: &std::sync::Arc<str>, rights: &Rights) -> Owner {
     let quota = rights.create_views;
     Owner {
         name: name.clone(),
-        sink_to: rights.sink_to.iter().cloned().collect(),
         max_views: quota.map_or(0, |quota| quota.max_views),
         max_bytes: quota.map_or(0, |quota| u64::from(quota.max_memory_mib) << 20),
     }

@@ -10,7 +10,6 @@ mod readers;
 mod rename;
 mod replace;
 mod retention;
-mod sinks;
 mod stream_text;
 
 use std::collections::BTreeSet;
@@ -24,7 +23,6 @@ pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
 use self::replace::Replace;
-pub(crate) use self::sinks::SinkStatement;
 use crate::compile::{Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
 use crate::lower::lower;
@@ -203,9 +201,8 @@ impl Steps for Catalog {
         let other = || SqlError::syntax("expected CREATE or DROP of a stream, a table or a view");
         let definition =
             source.parse(|parser| Definition::parse(parser)?.ok_or_else(|| other().into()))?;
-        let (mut defined, before) = (Defined::default(), self.clone());
+        let mut defined = Defined::default();
         match definition {
-            Definition::Sink(statement) => defined = statement.apply(self)?,
             Definition::Stream {
                 name,
                 if_not_exists,
@@ -257,7 +254,6 @@ impl Steps for Catalog {
             }
             alteration => defined = self.alter(alteration)?,
         }
-        sinks::check_outbox(&before, self).inspect_err(|_| *self = before.clone())?;
         if !defined.dropped.is_empty() || !self.replacements.is_empty() {
             self.tidy_replacements();
         }
@@ -428,7 +424,6 @@ impl Steps for Catalog {
             doomed.extend(inner.iter().map(|view| view.id));
             self.add_dependents(&mut doomed, cascade)?;
         }
-        sinks::add_doomed(self, &mut doomed, cascade)?;
         Ok(doomed)
     }
 
