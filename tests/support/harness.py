@@ -210,12 +210,12 @@ class Cluster:
             eventually(lambda: has_stopped(node["pid"]))
         return node["pid"]
 
-    def revive(self, name):
+    def revive(self, name, may_end=False):
         """Runs a dead node's command, as an operator would under --no-restart."""
         node = self.node(name)
         with open(node["output"], "a") as output:
             self.by_hand.append(subprocess.Popen(node["command"], stdout=output, stderr=output))
-        eventually(lambda: self.node(name)["pid"] == self.by_hand[-1].pid)
+        eventually(lambda: self.node(name)["pid"] == self.by_hand[-1].pid or (may_end and self.by_hand[-1].poll()))
 
     def connect(self, gateway=0):
         return psycopg.connect(self.sql_urls[gateway], autocommit=True, connect_timeout=PATIENCE)

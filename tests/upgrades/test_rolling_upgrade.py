@@ -67,7 +67,8 @@ def test_the_next_version_is_activated_once_all_speak_it_and_every_answer_is_exa
 
             monkeypatch.delenv("SKEWPROOF_TRIAL_MESSAGES")
             restart("worker-0")
-            restart("router-0")
+            cluster.kill("router-0")
+            cluster.revive("router-0", may_end=True)
             eventually(lambda: "upgrade this node" in said("router-0") and "this build reads format" in said("worker-0"))
             await_progress()
         finally:
