@@ -9,7 +9,7 @@ from support.stalls import csv
 
 
 def test_the_control_log_is_trimmed_however_long_the_definitions_are(tmp_path):
-    # A snapshot is taken after 2,048 entries, and each read adds one.
+    # A snapshot is taken after 2,048 entries, and each definition adds one.
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (t TEXT)")
         for n in range(40):
@@ -18,8 +18,8 @@ def test_the_control_log_is_trimmed_however_long_the_definitions_are(tmp_path):
         with cluster.connect() as connection:
 
             def is_trimmed():
-                for _ in range(1000):
-                    connection.execute("SELECT current_version()")
+                for n in range(1000):
+                    connection.execute(f"CREATE OR REPLACE VIEW filler AS SELECT {n} AS n")
                 return int(min(tmp_path.glob("log/control-0/*.segment")).stem) > 0
 
             eventually(is_trimmed, 3 * PATIENCE)
