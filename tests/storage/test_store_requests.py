@@ -5,7 +5,7 @@ import random
 import re
 from collections import Counter
 
-from support.checkpoints import QUICK, Counts, checkpoints, s3  # noqa: F401
+from support.checkpoints import QUICK, Counts, checkpoints, content, s3  # noqa: F401
 from support.harness import Cluster, eventually, ndjson
 from support.s3_proxy import s3_proxy
 
@@ -64,3 +64,15 @@ def test_a_store_that_refuses_a_third_of_all_requests_still_gets_checkpoints(tmp
         cluster.crash()
         cluster.start()
         counts.check()
+
+
+def test_a_crash_at_any_request_would_leave_a_marker_that_no_restore_keeps_true(tmp_path, s3):
+    markers = set()
+
+    def look(*_):
+        markers.update(filter(None, map(content, s3.folder.glob("*/cluster"))))
+
+    with cluster_behind_proxy(tmp_path, s3, look) as cluster:
+        counts = Counts(cluster)
+        eventually(lambda: counts.await_checkpoints(1) or len(markers) > 4)
+    assert [marker for marker in list(markers) if b", stamped " not in marker] == []

@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
 use std::time::Duration;
 use std::{fmt, io};
 
@@ -99,7 +100,11 @@ pub fn open(location: &Location, settings: Option<&Path>) -> io::Result<Store> {
     let threads = Arc::new(Threads::start()?);
     let backend = |server| -> Arc<dyn Objects> {
         let threads = threads.clone();
-        Arc::new(Backend { server, threads })
+        Arc::new(Backend {
+            server,
+            threads,
+            clock_skew: Arc::default(),
+        })
     };
     let objects = match &Vec::from_iter(servers.into_iter().map(backend))[..] {
         [only] => only.clone(),
@@ -112,6 +117,8 @@ pub fn open(location: &Location, settings: Option<&Path>) -> io::Result<Store> {
 struct Backend {
     server: Server,
     threads: Arc<Threads>,
+    /// How many seconds a bucket's clock is ahead of ours.
+    clock_skew: Arc<AtomicI64>,
 }
 
 #[derive(Clone)]
@@ -190,7 +197,11 @@ impl Objects for Backend {
     async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Unavailable> {
         let is_marker = marker::is_key(key);
         let (objects, file, key) = (self.objects().await?, self.file(key), key.into());
+        let skew = self.clock_skew.clone();
         self.run(async move {
+            if is_marker && file.is_none() {
+                return stamp::write_object(&*objects, (&key, &bytes), &skew).await;
+            }
             let mut is_written = false;
             if let Some(file) = file.clone() {
                 let bytes = bytes.clone();
@@ -205,10 +216,6 @@ impl Objects for Backend {
             }
             if let Some(file) = file {
                 tokio::task::spawn_blocking(move || make_durable(&file)).await??;
-            } else if is_marker
-                && let Err(error) = stamp::stamp_object(&*objects, &key, &bytes).await
-            {
-                tracing::debug!("{key} has no stamp for now: {error}");
             }
             Ok(())
         })

@@ -10,6 +10,7 @@ use std::fs::{self, File, Metadata};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::Path;
+use std::sync::atomic::{AtomicI64, Ordering};
 use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
@@ -84,15 +85,22 @@ pub(crate) fn read_file(path: &Path) -> io::Result<Option<Bytes>> {
     Ok(Some(own.unwrap_or(marker.into())))
 }
 
-/// Writes a marker that a bucket has just taken once more, stamped with the bucket's own time.
-pub(crate) async fn stamp_object(
+/// Writes a marker to a bucket, stamped with the bucket's time. It is never there without a stamp, since
+/// a crash would leave it so. `skew` is how many seconds the bucket's clock was last ahead of ours.
+pub(crate) async fn write_object(
     bucket: &dyn ObjectStore,
-    key: &Key,
-    marker: &[u8],
+    (key, marker): (&Key, &[u8]),
+    skew: &AtomicI64,
 ) -> io::Result<()> {
+    let put = |seconds: i64| bucket.put(key, stamped(marker, seconds.cast_unsigned()).into());
+    let own = (UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()).cast_signed();
+    let guess = own + skew.load(Ordering::Relaxed);
+    put(guess).await?;
     let seconds = bucket.head(key).await?.last_modified.timestamp();
-    let marker = stamped(marker, seconds.cast_unsigned());
-    bucket.put(key, marker.into()).await?;
+    skew.store(seconds - own, Ordering::Relaxed);
+    if guess.abs_diff(seconds) > OBJECT_TIMEOUT.as_secs() / 4 {
+        put(seconds).await?;
+    }
     Ok(())
 }
 
@@ -100,4 +108,22 @@ pub(crate) async fn stamp_object(
 pub(crate) fn read_object(marker: Bytes, seconds: i64) -> Bytes {
     let is_true = |stamp: u64| stamp.abs_diff(seconds.cast_unsigned()) <= OBJECT_TIMEOUT.as_secs();
     unstamped(&marker, is_true).unwrap_or(marker)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_buckets_stamp_is_true_however_wrong_the_first_guess() {
+        let (bucket, key) = (object_store::memory::InMemory::new(), Key::from("cluster"));
+        for skew in [0, 600, -600].map(AtomicI64::new) {
+            write_object(&bucket, (&key, b"text\n"), &skew)
+                .await
+                .unwrap();
+            let found = bucket.get(&key).await.unwrap();
+            let seconds = found.meta.last_modified.timestamp();
+            assert_eq!(read_object(found.bytes().await.unwrap(), seconds), "text\n");
+        }
+    }
 }
