@@ -34,10 +34,29 @@ The first 4 MiB are held back, so a small read is still retried unseen after a f
 
 ## Measurements
 
-[`benchmarks/reads.py`](../benchmarks/reads.py) measures point reads, exports and delivered rows. In a build with assertions, on a busy host, an exported row took 1.25 µs of CPU time, and a delivered row 1.7 µs more than its change cost without subscribers.
-The export ran at a million rows a second, and its first row came after 0.2 s.
+These are single runs of a release build of ee139a40, on an idle machine with 32 cores. [`benchmarks/reads.py`](../benchmarks/reads.py) gave:
 
-**Point reads miss their aim.** In such a build one took 270 µs, against 79 µs for PostgreSQL, or 51 µs prepared. The nodes that have no part in a read now take 2 µs of that, and the gateway 205 µs, with no one function to blame.
+| | Measured | Aim |
+|---|---|---|
+| A delivered row | 1.6 µs of CPU time | 2 µs |
+| An export of 2 million rows | 3.0 million a second, the first within 71 ms, in 21 to 89 MiB | 2 million a second, and 100 ms |
+| A point read | 253 µs, or 266 µs prepared | PostgreSQL's 112 and 66 µs: **missed** |
 
-**So does a crowd that reconnects.** With 100,000 paced subscriptions on one gateway, eight workers and 300,000 events a second, the p99 was 1.8 to 2.0 s in steady seconds, on 1.7 of the gateway's cores.
-It was 9 s in the first second, and 14 s when they all reconnected. The 400 dashboards beside them had a p99 of 3 s over the whole run. That host had a load average of 70 on 32 cores.
+The gateway takes three quarters of a point read's time, with no one function to blame.
+
+The next runs add their flags to `bench --feed lifecycle --view peaks --rate 2000000 --workers 10 --worker-threads 20 --gateways 2`, for 40 to 60 s.
+
+| Flags | The 400 dashboards' p99 | The polls' p99 wait | Cores, and those of workers |
+|---|---|---|---|
+| none | 125 ms | | 5.5 and 2.5 |
+| `--pollers 400 --flood 100` | 583 ms | 1.1 s | 21.5 and 16 |
+| `--pollers 2000` | 224 ms | 16 s | 27 and 19 |
+| `--pollers 10000` | 559 ms | 50 s, and most were never answered | all |
+
+**Polling misses its aim of 250 ms by far.** The time goes to the workers, and has not been profiled.
+
+**100,000 subscribers have no figure at the full rate.** That run's sampled check failed, because the benchmark did not tell the sample which rows a paced crowd had been shown.
+At 30,000 subscribers the same check failed, while the full reference found the run exact, with a p99 of 1.3 s at a million events a second. The sample's fix has not been run.
+
+In a build with assertions on a very busy host, 100,000 on one gateway at 300,000 events a second had a p99 of 1.8 to 2.0 s in steady seconds.
+It was 9 s in the first second, and **14 s when they all reconnected**. The 400 dashboards beside them had a p99 of 3 s over that run.

@@ -83,6 +83,7 @@ async fn follow(
         .post(members[0].gateway, "/v1/subscribe", body))
     .await?;
     let (mut digests, mut unread) = (vec![Digest::default(); notes.len()], Vec::new());
+    notes.iter_mut().for_each(|it| it.shown.clear());
     while let Some(chunk) = events.next_chunk().await? {
         unread.extend_from_slice(&chunk);
         let whole = unread
@@ -97,6 +98,7 @@ async fn follow(
             let (notes, digest) = (notes.get_mut(query).zip(digests.get_mut(query)))
                 .context("there is no such query")?;
             if diff == 0 {
+                notes.shown.end_version(version);
                 notes.receipts.push(Receipt {
                     version,
                     digest: *digest,
@@ -105,6 +107,10 @@ async fn follow(
                 });
             } else {
                 rows += 1;
+                let mut row = row.peekable();
+                if let Some(key) = row.peek().filter(|_| trial.is_sampled) {
+                    notes.shown.change(key, diff);
+                }
                 digest.add_fields(row, diff)?;
             }
         }
