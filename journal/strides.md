@@ -47,5 +47,6 @@ In that run the slowest of 200 such statements took 85 s, and the routers grew t
 
 ## Wrong guesses
 
+- Beside a critical view, only the prompt views set the pace. If all of a worker's were stuck, no version was cut again. The others now set it in that case, as they do without strides.
 - The index of a layout was reset only when the layout was cloned. One that was changed in place kept a stale index, and the simulator's audit disagreed with the nodes on seed 37 of the first 40.
 - After the two known quadratic questions were gone, 30% of an idle cluster's time was still in a third, `ReshapeDelay::workers`. Only the profile showed it.

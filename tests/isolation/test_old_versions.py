@@ -50,8 +50,9 @@ def test_a_slow_reader_is_set_back_and_not_the_view_that_it_reads(tmp_path):
         busy.change(1)
 
 
-def test_each_of_many_late_readers_is_set_back_though_none_holds_much(tmp_path):
-    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 60, workers=1) as cluster:
+@pytest.mark.parametrize("flags", [[], ["--stride-ms", 100]], ids=["by default", "in strides"])
+def test_each_of_many_late_readers_is_set_back_though_none_holds_much(tmp_path, flags):
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 60, *flags, workers=1) as cluster:
         cluster.sql("CREATE STREAM s (k BIGINT); CREATE STREAM z (k BIGINT); CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM s")
         cluster.sql("CREATE MATERIALIZED VIEW slow WITH (priority = 'critical') AS SELECT max(a.k * b.k + a.k) AS m FROM z a, z b")
         for at in range(12):

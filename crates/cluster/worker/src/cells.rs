@@ -648,12 +648,25 @@ impl Cells {
             .prompt
             .iter()
             .filter_map(|id| self.views.get(id));
+        // Prompt views that have all been left behind must not stop the versions of the others.
+        let (_, of_punctual) = self.paces_of(prompt, now);
+        let pace = of_punctual.unwrap_or_else(|| self.pace_of(self.views.values(), now));
         striders
             .filter(|_| !self.has_critical)
-            .fold(self.pace_of(prompt, now), Version::min)
+            .fold(pace, Version::min)
     }
 
     fn pace_of<'a>(&'a self, views: impl Iterator<Item = &'a HostedView>, now: Instant) -> Version {
+        let (of_all, of_punctual) = self.paces_of(views, now);
+        of_punctual.unwrap_or(of_all)
+    }
+
+    /// The pace of all `views`, and of those that have not been left behind, unless all have been.
+    fn paces_of<'a>(
+        &'a self,
+        views: impl Iterator<Item = &'a HostedView>,
+        now: Instant,
+    ) -> (Version, Option<Version>) {
         let (mut of_all, mut of_punctual) = (self.received, None);
         for view in views.filter(|view| view.may_set_pace) {
             let behind = self
@@ -665,7 +678,8 @@ impl Cells {
                 of_punctual = Some(version.min(of_punctual.unwrap_or(version)));
             }
         }
-        of_punctual.unwrap_or(of_all)
+        let none_waits = (of_all == self.received).then_some(of_all);
+        (of_all, of_punctual.or(none_waits))
     }
 
     /// Drops the cells of a view that takes too much memory, and returns each view's counters.
