@@ -1,121 +1,218 @@
 # The journal
 
-Each entry is about one decision: the problem, the options tried with their numbers, what failed, and
-the wrong guesses. It opens with the decision and the numbers that decided it. Entries are not rewritten when the code
-moves on, so some use [older words](#older-words) and older file names. For how things stand now, read the [architecture](../docs/architecture.md).
+The journal records why Skewproof is as it is. Pages are not rewritten when the code moves on, so some use [older words](#older-words) and older file names.
+For how things stand now, read [the architecture](../docs/architecture.md).
 
-## Skew
+| Kind | What a page says |
+|---|---|
+| [Decisions](#decisions) | The problem, the options with their numbers, the choice, what failed, and the wrong guesses. |
+| [Measurements](#measurements) | What a run of the whole cluster showed, with its commit and commands. |
+| [Reviews and checks](#reviews-and-checks) | How a model tried to break the code, and what it found. |
+| [Bugs](#bugs) | How one bug showed, its cause, its fix, its test, and what the fix cost. |
+
+## Start here
+
+These twelve explain most of the design. Read them in this order.
+
+1. [Versions, fencing and flow control](control-log.md): how every node agrees on what a version holds.
+2. [The join inside a cell](join.md): what one worker stores.
+3. [Spreading a hot value](spreading.md): how skew is handled.
+4. [Migration](migration.md): how state moves while input flows.
+5. [When to change the plan](when-to-replan.md): which moves are worth their cost.
+6. [Serving](serving.md): how dashboards read a group that is spread over workers.
+7. [Recovery](recovery.md): how a lost worker's state comes back.
+8. [Kafka](kafka.md): why the log needs a guard.
+9. [Keeping one view from delaying the others](views-apart.md): how many people share a cluster.
+10. [Rows that freeze](frozen-rows.md): how state outgrows memory.
+11. [The stages of staleness](stages-of-staleness.md): where the time goes.
+12. [Checking the promises](checking.md): how we know that the answers are right.
+
+## Decisions
+
+### Skew
 
 - [Spreading a hot value](spreading.md): why a hot value is split along its own axis, and the schemes that lost.
 - [Detecting hot values](detecting-hot-values.md): a sample of whole rows, instead of a sketch for each variable.
 - [When to change the plan](when-to-replan.md): quick for a hot job, and still for noise or a flapping key.
 - [When the workers are the bottleneck](saturation.md): pricing a move by its work, needing fewer moves, and keeping workers fed.
 - [A view's first plan](first-second.md): a guess, replaced through the routers, so that no input waits.
+- [A burst does not choose a view's shape](bursts.md): what the planner does when a whole fleet announces itself.
 - [Migration](migration.md): moving state to a new plan while input flows.
 - [In-place repartition](amendments.md): changing a plan without rebuilding every cell.
+- [Splitting a hot key in place](splits-in-place.md): a cell sheds one key, and its searches stay open.
 - [Cold hot keys](cold-hot-keys.md): why every move rebuilt every cell at full size, and moves that only add splits.
 - [Warm values](warm-values.md): a shape that thins jobs that come and go, splitting a job that fans out, and what a cold hot key costs at saturation.
 
-## Joins and reads
+### The join
 
 - [The join inside a cell](join.md): its layout, and what it costs in time and memory.
 - [Making the join faster](join-speed.md): the profiles, and the races against other engines.
-- [Rows that freeze](frozen-rows.md): single rows in packed segments, against pages, groups, Parquet and an LSM tree.
-- [A review of splits in place, packs and disks](review-of-packs-and-splits.md): where they meet frozen rows.
 - [Keys that fan out](heavy-keys.md): applying a heavy key's changes on reading, against spreading it.
+- [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.
 - [Rows that leave](signed-rows.md): replacing terms instead of subtracting changes, freeing rows, and what other views pay for it.
+- [Recent ranges](ranges.md): the first way to expire records, which copied the cells, and trimming the log.
+- [Expiry inside the cells](expiry.md): panes against retracting each step's rows, and what a range costs.
+- [Views on views](derived-streams.md): changes pulled through routers, and a resync instead of a rebuild after a loss.
+- [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
+- [Counts and sums that outgrow their types](large-numbers.md): weights of 192 bits, overflows that spoil one value, and counts of 38 digits.
+
+### State on disk
+
+- [Rows that freeze](frozen-rows.md): single rows in packed segments, against pages, groups, Parquet and an LSM tree.
+- [Frozen rows at scale](frozen-rows-at-scale.md): one directory in place of a filter for each segment, old jobs that turn hot, and steps.
+- [Why large runs with frozen rows did not finish](frozen-rows-under-load.md): directories that filled memory, new machines that read every segment, and a deadlock.
+- [Attaching a lost cell](attaching.md): a recovery that reads no frozen row, and a disk that is full.
+
+### The cost of the main job
+
+- [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
+- [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
+- [Fewer passes over a record](fewer-passes.md): late decoding, routing in columns, and larger entries.
+- [One open request for all of a producer's batches](ingest-channels.md): channels, and why they gained less than their system calls promised.
+- [What a version costs](cost-of-a-version.md): huge pages, the time between cuts, and each role beside its roofline.
+- [Several workers in one process](workers-in-one-process.md): parcels, shared threads, and what must treat them as failing together.
+- [The stages of staleness](stages-of-staleness.md): where a version's time goes, what collapsing memory stalled, and the first runs of an old view.
+- [Why an old view is stale](old-views.md): the work that grew with a view's age.
+
+### Reads and subscriptions
+
 - [Serving](serving.md): merging a group's parts on read, and making that cheap for many dashboards.
 - [Groups that span cells](serving-spanning-groups.md): why `task_peaks` grew staler, what it costs the workers, and its second round trip.
 - [Near ties at the top of a large view](near-ties.md): why every subscription stalled, and when a top-N should stream.
-- [Recent ranges](ranges.md): the first way to expire records, which copied the cells, and trimming the log.
-- [Expiry inside the cells](expiry.md): panes against retracting each step's rows, and what a range costs.
-- [Set operations](set-operations.md): `UNION ALL` as one alias that several streams feed, and the rest as rewritings to it.
-- [The types that schemas arrive with](column-types.md): four new types, and no new kind of value.
-- [Views on views](derived-streams.md): changes pulled through routers, and a resync instead of a rebuild after a loss.
-- [A resync that subscriptions never heard of](resync-baseline.md): a version that was sealed twice, with different rows.
-- [Outer joins and subqueries](outer-joins.md): padding the optional side, so that every join stays an inner one.
-- [One binder](one-binder.md): lowering views on the typed plan of reads, and how it compared with rewriting their text.
-- [Reviewing the lowering](reviewing-the-lowering.md): sets, subqueries and time zones in views, against PostgreSQL.
-- [The SQL of alerts](alert-sql.md): one ordered operator for `lag`, frames and `ASOF JOIN`; the clock in any comparison; sets of values; lists.
-- [A review of strides, sharing and the sign of zero](review-of-strides-and-sharing.md): two wrong answers that were fixed, and seven suspicions that were not confirmed.
-- [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
-- [One inequality under a hot key](inequalities.md): sorted runs with running totals, instead of visiting every pair.
 - [Reads when rows can leave](reads-when-rows-leave.md): what relied on growth, spare rows, and ceilings that fall lazily.
 - [Keeping one subscription from pausing the others](lanes.md): what a tally costs to open, scans across versions, and lanes.
 - [Reminders that wait until they matter](reminder-slack.md): whether the main job had slowed down, where its CPU time goes, and why a top-N by a count grew dearer with age.
 - [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
 - [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.
 - [Many readers](many-readers.md): subscriptions that rest, alerts that ride, margins for near-ties, reads without markers, and exports.
-- [A review of sinks, and of processes with several workers](review-of-sinks-and-parcels.md): a view that was sent twice.
-- [Records that fail](failing-records.md): one state that serves both `on_error` settings, and exact counts under any plan.
-- [Counts and sums that outgrow their types](large-numbers.md): weights of 192 bits, overflows that spoil one value, and counts of 38 digits.
+- [Ten thousand dashboards](ten-thousand-dashboards.md): popular shapes, searches that survive a split, typed slots, and rows read in batches.
+- [Ad hoc reads](ad-hoc-reads.md): our own planner and executor in place of DataFusion, and catalogs as ordinary tables.
+- [SELECT from a stream](reading-streams.md): routers search the log backwards, between their frames.
+- [Sinks that miss no version](sinks.md): a journal in a table, and lost versions worked out again by a router.
+
+### SQL
+
 - [Compiling SQL](compiling-sql.md): our own binder and evaluator, with PostgreSQL as the oracle.
+- [One binder](one-binder.md): lowering views on the typed plan of reads, and how it compared with rewriting their text.
 - [One meaning for an expression](scalar-expressions.md): a table of signatures, decimals of any scale, and a test that draws from the table.
+- [The types that schemas arrive with](column-types.md): four new types, and no new kind of value.
+- [Outer joins and subqueries](outer-joins.md): padding the optional side, so that every join stays an inner one.
+- [Set operations](set-operations.md): `UNION ALL` as one alias that several streams feed, and the rest as rewritings to it.
+- [The first rows of each group](first-rows.md): rows packed as texts, leaders kept in each cell, and statistics made of other aggregates.
+- [The SQL of alerts](alert-sql.md): one ordered operator for `lag`, frames and `ASOF JOIN`; the clock in any comparison; sets of values; lists.
+- [Smaller and cheaper ordered partitions](ordered-partitions.md): compressed blocks, marks for running totals, and why one router still orders a hot key.
+- [Nexmark and TPC-H](nexmark-and-tpch.md): from 0.7 times Flink to its equal, and what the rest would take.
+
+### Sessions and definitions
+
 - [SQL sessions](sql-sessions.md): PostgreSQL's protocol, transactions, and the first paths for a SELECT.
 - [Stock clients](stock-clients.md): what drivers lost when reads moved, and asyncpg's lookup of types.
-- [Ad hoc reads](ad-hoc-reads.md): our own planner and executor in place of DataFusion, and catalogs as ordinary tables.
-
-## Tables
-
-- [Tables](tables.md): a table as a view that keeps each key's greatest record, what "last" means, and when a deletion is forgotten.
-- [A retention for each stream](retention-by-archive.md): copying the long-lived records out of a shared log.
-- [Following a database](change-capture.md): Debezium's events, their types, and what its restarts repeat.
-- [Declaring how a topic is written](declared-spellings.md): why a table no longer learns from earlier messages, what it rejects instead, and how `ALTER TABLE` gets the rejected changes back.
-- [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
-- [A review of tables that follow topics](review-of-topics.md): a merge that stopped for good, six silent differences from the source, and one that was mended later.
-- [Reading what a team has](input-formats.md): Parquet in a child process, Avro and Protobuf through JSON, nested fields, and loading a file once.
-- [Packaging](packaging.md): the wheel, the Python client, and OpenSSL in every build.
-- [Changes that a copier cannot see](forgotten-changes.md): why `ALTER TABLE` and very late messages no longer bring back the older row of a moved key.
-
-## Many users
-
-- [Sharing](sharing.md): one hidden view for those that differ in constants, when it starts, and whose errors are whose.
-- [Connections, held versions and owners](connections.md): signals without side effects in SQL, and budgets under which the oldest gives way.
-
-## The log, and failures
-
-- [Versions, fencing and flow control](control-log.md): one meaning for each version, with no consensus of our own.
-- [Recovery](recovery.md): how a lost node's state comes back.
-- [Losing a machine](losing-a-machine.md): several workers at once, and a recovery that reads only its own share.
-- [Recovery under load](recovery-under-load.md): why subscriptions starved a recovery, and how a worker shares its thread.
-- [Second copies](replicas.md): how a slow copy is left behind, and one copy against two at full size.
-- [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
-- [Strides](strides.md): ordinary views take several versions at once, their rows travel apart, and pins are for one view.
-- [Sharing found on compiled plans](sharing-compiled-plans.md): open templates, and leaving a shared view whose input has been trimmed.
-- [Keeping one view from delaying the others](views-apart.md): a queue for each cell, slices on their own stacks, and deferral on routers.
-- [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
-- [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.
-- [A review of where suspensions, the store and the clocks meet](review-of-losses.md): what it found, and what it did not.
-- [A review of frozen rows](review-of-frozen-rows.md): what was forced, and two risks that remain.
-- [Archiving on a full disk](archiving-in-steps.md): why the start of the log can move in steps.
+- [What stock drivers need](drivers.md): what running them showed, and why `CREATE INDEX` makes nothing.
+- [Holding a transaction's changes](transactions.md): a private catalog, merged reads of tables, and what is refused.
+- [The order of a commit's steps](order-of-a-commit.md): a copy is saved before its original can go, without an atomic commit.
+- [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
-- [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
-- [One pack for each process](packs.md): fewer requests, nothing written for idle views, and a store that throttles.
-- [Splitting a hot key in place](splits-in-place.md): a cell sheds one key, and its searches stay open.
-- [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
-- [A second home for the duplicate filter](logged-filters.md): the control log, against the input log and the workers.
-- [Every cold start may be a clone](cold-starts.md): which reservations to keep, and for how long.
-- [An inventory of the store](inventory.md): what listing millions of objects cost, and three kinds of garbage that stayed.
-- [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
-- [The input log's format](input-format.md): bit-packed columns, instead of Arrow IPC with zstd.
-- [From a request to a frame](ingest-cost.md): what gateways, routers and the log cost, and which gateway a producer uses.
-- [A console that does not mislead](honest-console.md): when a feed counts as stopped, who remembers a dead node, and where names come from.
-- [One open request for all of a producer's batches](ingest-channels.md): channels, and why they gained less than their system calls promised.
+- [Changing columns, and keeping state](altering.md): slots in the log, and checkpoints that a new view inherits.
+
+### Input and tables
+
 - [Whose sequence numbers](whose-numbers.md): numbers for each user, records without numbers, and freeing a dropped stream's producers.
 - [Waiting for visibility](waiting-for-visibility.md): how `wait=visible` and `INSERT` know that reads will see their records.
 - [Counting a request's duplicates](counting-duplicates.md): asking the router, since a producer's total cannot tell requests apart.
-- [Holding a transaction's changes](transactions.md): a private catalog, merged reads of tables, and what is refused.
-- [The order of a commit's steps](order-of-a-commit.md): a copy is saved before its original can go, without an atomic commit.
-- [A review of transactions and large numbers](review-of-answers.md): commits that removed rows before they saved the copy, and five other finds.
-- [Kafka without the guard](managed-kafka.md): how nodes know the guard, and entries in messages of 1 MiB.
+- [Reading what a team has](input-formats.md): Parquet in a child process, Avro and Protobuf through JSON, nested fields, and loading a file once.
+- [Feeding and deploying](feeding-and-deploying.md): topics as streams, producers, and generated units.
+- [Tables](tables.md): a table as a view that keeps each key's greatest record, what "last" means, and when a deletion is forgotten.
+- [Following a database](change-capture.md): Debezium's events, their types, and what its restarts repeat.
+- [Declaring how a topic is written](declared-spellings.md): why a table no longer learns from earlier messages, what it rejects instead, and how `ALTER TABLE` gets the rejected changes back.
+- [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
+- [Changes that a copier cannot see](forgotten-changes.md): why `ALTER TABLE` and very late messages no longer bring back the older row of a moved key.
+
+### Many views and users
+
+- [Keeping one view from delaying the others](views-apart.md): a queue for each cell, slices on their own stacks, and deferral on routers.
+- [Keeping the views that read views apart](dependents-apart.md): who pays for a source's changes, trimming while views come and go, and panics.
+- [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.
+- [Strides](strides.md): ordinary views take several versions at once, their rows travel apart, and pins are for one view.
+- [Sharing](sharing.md): one hidden view for those that differ in constants, when it starts, and whose errors are whose.
+- [Sharing found on compiled plans](sharing-compiled-plans.md): open templates, and leaving a shared view whose input has been trimmed.
+- [Narrow shared views](narrow-shared-views.md): a shared view drops the rows that none of its views selects.
+- [Thousands of views, measured](thousands-of-views.md): shared replays and surveys, threads for routers, and layouts that share pages.
+- [A critical view beside ten times too many others](critical-under-overload.md): keeping its share of the workers.
+- [Connections, held versions and owners](connections.md): signals without side effects in SQL, and budgets under which the oldest gives way.
+
+### The log
+
+- [Versions, fencing and flow control](control-log.md): one meaning for each version, with no consensus of our own.
 - [Kafka](kafka.md): the client, and the guard that holds back a broker with a bad disk.
+- [Kafka without the guard](managed-kafka.md): how nodes know the guard, and entries in messages of 1 MiB.
+- [The embedded log](embedded-log.md): torn tails, shortened logs and full disks.
 - [A damaged log](damaged-log.md): reading round a bad byte, a broker that mends itself, and halts that end.
 - [Checked fetches](checked-fetches.md): why a reader cannot tell that a batch is shifted, and why the broker checks instead.
-- [The embedded log](embedded-log.md): torn tails, shortened logs and full disks.
+- [Whom to believe](strangers-and-witnesses.md): other clusters on the same ports, unheard gateways, and witnesses that start late.
+- [A retention for each stream](retention-by-archive.md): copying the long-lived records out of a shared log.
+- [Archiving on a full disk](archiving-in-steps.md): why the start of the log can move in steps.
 
-## Checking and measuring
+### Checkpoints and recovery
 
+- [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
+- [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
+- [One pack for each process](packs.md): fewer requests, nothing written for idle views, and a store that throttles.
+- [An inventory of the store](inventory.md): what listing millions of objects cost, and three kinds of garbage that stayed.
+- [A second home for the duplicate filter](logged-filters.md): the control log, against the input log and the workers.
+- [Every cold start may be a clone](cold-starts.md): which reservations to keep, and for how long.
+- [Recovery](recovery.md): how a lost node's state comes back.
+- [Losing a machine](losing-a-machine.md): several workers at once, and a recovery that reads only its own share.
+- [Recovery under load](recovery-under-load.md): why subscriptions starved a recovery, and how a worker shares its thread.
+- [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
+- [Second copies](replicas.md): how a slow copy is left behind, and one copy against two at full size.
+
+### Upgrades and operation
+
+- [Why data of format 24 is refused](format-25.md).
+- [A stored format that can change](stored-format.md): fields by name, and replaying an old log with the code that wrote it.
+- [Rules in the log](logged-rules.md): how a release adjusts numbers that every node uses in replay.
+- [Rolling upgrades](rolling-upgrades.md): one version of the messages for the cluster, which the leader activates.
+- [Backups under load](backups.md): a lease on what the state needs, and keeping offsets in a new log.
+- [Packaging](packaging.md): the wheel, the Python client, and OpenSSL in every build.
+- [Many nodes on one host](processes.md): ports, discovery, and starting 1,000 workers.
+- [The console and the metrics](console.md): one page for any view.
+- [A console that does not mislead](honest-console.md): when a feed counts as stopped, who remembers a dead node, and where names come from.
+- [The health of a stream's input](stream-health.md): counts that any gateway can give, failing topics, and secrets in errors.
+
+### Security
+
+- [Security](security.md): closing every port, and what that costs.
+- [Web pages and local accounts](browsers-and-files.md): which names a gateway answers to, and who can read its files.
+- [Chosen keys](chosen-keys.md): a secret for every hash of users' data, and why a seed alone is not enough.
+- [Deep statements and bad definitions](deep-statements.md): bounding the tree as it is built, and a log that always replays.
+
+### The code and its tests
+
+- [Restructuring](restructuring.md): layers, nine crates for the cluster, one timing policy, and one lifecycle for a view.
+- [Splitting the compiler](splitting-the-compiler.md): expressions, compiled queries and the SQL front end as three crates.
 - [The simulator](simulator.md): what it found, and what it cannot see.
+- [Faster tests](faster-tests.md): why tests cannot simply be stacked, and which tests are gone.
+- [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
+- [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
+
+## Measurements
+
+- [The baseline](baseline.md): the whole cluster's figures on one host.
+- [Separate machines](separate-machines.md): the cluster across a real network.
+- [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
+- [The `lifecycle` feed on ten machines](ten-machines.md): what a loss costs the dashboards, tables for 30 minutes, and many views, all at full size.
+- [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
+- [The main job on separate machines, with Kafka](machines-and-kafka.md): staleness, silent losses, ten times the feed, and Kafka's share of each.
+- [Races against other engines](races.md): every round of the join alone against differential-dataflow, Flink and a special-purpose program.
+- [Results from several builds](middle-results.md): the figures from before they were taken on one commit.
+- [The main job, old against new](old-against-new.md): cheaper than 2e1a7bb and 36e11a6, and staler.
+- [The figures of one commit](figures-of-one-commit.md): every run behind the performance page, and the trials before them.
+- [Everything together](everything-together.md): tables, frozen rows, many views, readers and sinks in one run.
+
+## Reviews and checks
+
+### The promises, under faults
+
 - [Checking the promises](checking.md): what clients saw while real nodes failed under load.
 - [Checking again, with input trimmed](checking-trimmed-input.md): S3, power loss, a coordinator that grew, and a review of changed tests.
 - [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
@@ -125,255 +222,260 @@ moves on, so some use [older words](#older-words) and older file names. For how 
 - [Checking the list a third time](checking-the-list-a-third-time.md): a misbehaving bucket, 7,400 interrupted writes, and eight more bugs found by reading.
 - [Checking the list a fourth time](checking-the-list-a-fourth-time.md): random faults found no loss, and reading and following the operator's pages found about forty bugs.
 - [Checking the list a fifth time](checking-the-list-a-fifth-time.md): the last build's histories, the outside reproductions, and what the last fixes cost.
-- [A review of the manual's caveats, and of changed tests](review-of-caveats-and-tests.md): three silent faults that were fixed, and four differences from PostgreSQL that remain.
-- [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
+- [Checking every mechanism at once](checking-every-mechanism.md): frozen rows, sinks and shared views, under faults that are drawn from a seed.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
-- [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
-- [Why data of format 24 is refused](format-25.md).
-- [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
-- [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
-- [The baseline](baseline.md): the whole cluster's figures on one host.
-- [Separate machines](separate-machines.md): the cluster across a real network.
-- [The `lifecycle` feed on ten machines](ten-machines.md): what a loss costs the dashboards, tables for 30 minutes, and many views, all at full size.
-- [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
-- [A review of remembered plans, exports and alerts](review-of-readers.md): what was tried, and what was not.
 
-## Running it
+### New code
 
-- [Changing columns, and keeping state](altering.md): slots in the log, and checkpoints that a new view inherits.
-- [Rolling upgrades](rolling-upgrades.md): one version of the messages for the cluster, which the leader activates.
-- [Sinks](sinks.md): a journal in a table, with the duplicate filter as its compare-and-swap. Not released.
-- [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
-- [Splitting the compiler](splitting-the-compiler.md): three crates, and one walk of the syntax tree.
-- [A stored format that can change](stored-format.md): fields by name, and replaying an old log with the code that wrote it.
-- [Backups under load](backups.md): a lease on what the state needs, and keeping offsets in a new log.
-- [A review of upgrades and backups](review-of-upgrades-and-backups.md): two backups that succeeded and could not be restored whole, and one that could never be taken.
-- [A review of ALTER and the new input](review-of-altering.md): seven faults, all in code that still held the old columns or name.
-- [Several workers in one process](workers-in-one-process.md): parcels, shared threads, and what must treat them as failing together.
-- [What a version costs](cost-of-a-version.md): huge pages, the time between cuts, and each role beside its roofline.
-- [Many nodes on one host](processes.md): ports, discovery, and starting 1,000 workers.
-- [Feeding and deploying](feeding-and-deploying.md): topics as streams, producers, and generated units.
-- [Fewer passes over a record](fewer-passes.md): late decoding, routing in columns, and larger entries.
-- [Security](security.md): closing every port, and what that costs.
-- [Web pages and local accounts](browsers-and-files.md): which names a gateway answers to, and who can read its files.
-- [Chosen keys](chosen-keys.md): a secret for every hash of users' data, and why a seed alone is not enough.
-- [Deep statements and bad definitions](deep-statements.md): bounding the tree as it is built, and a log that always replays.
 - [Attacking the fixes](second-attack.md): a limit on what one row may cost, and constants that are equal but not the same.
-- [The health of a stream's input](stream-health.md): counts that any gateway can give, failing topics, and secrets in errors.
-- [The console and the metrics](console.md): one page for any view.
-
-## The code itself
-
-- [Restructuring](restructuring.md): layers, nine crates for the cluster, one timing policy, and one lifecycle for a view.
-- [Splitting the compiler](splitting-the-compiler.md): expressions, compiled queries and the SQL front end as three crates.
-- [Faster tests](faster-tests.md): why tests cannot simply be stacked, and which tests are gone.
-- [An fsync after a power cut](fsync-after-a-power-cut.md): a lost entry that the test's own power cut caused.
+- [The third attack](third-attack.md): each new port, statement and setting, in a hostile user's hands.
+- [A review of splits in place, packs and disks](review-of-packs-and-splits.md): where they meet frozen rows.
+- [Reviewing the lowering](reviewing-the-lowering.md): sets, subqueries and time zones in views, against PostgreSQL.
+- [A review of strides, sharing and the sign of zero](review-of-strides-and-sharing.md): two wrong answers that were fixed, and seven suspicions that were not confirmed.
+- [A review of sinks, and of processes with several workers](review-of-sinks-and-parcels.md): a view that was sent twice.
+- [A review of tables that follow topics](review-of-topics.md): a merge that stopped for good, six silent differences from the source, and one that was mended later.
+- [A review of where suspensions, the store and the clocks meet](review-of-losses.md): what it found, and what it did not.
+- [A review of frozen rows](review-of-frozen-rows.md): what was forced, and two risks that remain.
+- [A review of transactions and large numbers](review-of-answers.md): commits that removed rows before they saved the copy, and five other finds.
+- [A review of the manual's caveats, and of changed tests](review-of-caveats-and-tests.md): three silent faults that were fixed, and four differences from PostgreSQL that remain.
+- [A review of remembered plans, exports and alerts](review-of-readers.md): what was tried, and what was not.
+- [A review of upgrades and backups](review-of-upgrades-and-backups.md): two backups that succeeded and could not be restored whole, and one that could never be taken.
+- [A review of the decoders, and a second of ALTER](review-of-input.md): a view lost after a longer retention, renamed columns of topics, and times that wrapped.
+- [A review of attaching, sinks, slots and narrow sharing](review-of-attaching-and-sinks.md): a view lost with a router, a cursor that outlived its savepoint, and tests that were overwritten.
+- [A review of ALTER and the new input](review-of-altering.md): seven faults, all in code that still held the old columns or name.
 
 ## Bugs
 
-Each page says how a bug showed, its cause, its fix, its test and what the fix cost.
+### Still open in part
 
-These are open, at least in part, in the order of the [known issues](../README.md#known-issues):
+[Known issues](../docs/known-issues.md) says what is left of each.
 
-- [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
-- [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
-- [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
-- [Events that could mean two things were taken to mean one](bug-unclear-events.md)
-- [A table with another key than its source's kept old rows, and deleted a wrong one](bug-other-key.md)
-- [An insertion lost to a deletion from another partition, or from an earlier build](bug-moved-topic-keys.md)
-- [Five small differences from PostgreSQL](bug-small-differences.md)
-- [Four small differences from PostgreSQL](bug-small-differences.md)
+- [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
-- [A critical shared view had input refused for rows that nobody selected](bug-critical-shared-view.md)
 - [A subscription to a large `COUNT(DISTINCT)` fell far behind](bug-distinct-watch.md)
 - [Many connections could fill a gateway's memory, or keep it from other users](bug-held-memory.md)
 - [A shared view's rows cost its owner every other view](bug-quota-of-shared-views.md)
-- [One node that could not read the store held up a recovery](bug-worker-without-store.md)
-- [A node does not start while a file stands in its store's place](bug-file-for-a-store.md)
 - [The overall top 50 of `task_peaks` falls behind in a long run](bug-top-drifts.md)
 - [The whole cluster stalls for a second or more, several times a minute](bug-periodic-stalls.md)
-- [A view that had fallen behind a table did not catch up, and was suspended](bug-slow-catching-up.md)
-- [Many dashboards that poll wait for seconds](bug-slow-polls.md)
-- [A filter or a top-N on a decimal mean could miss a group](bug-rounded-means.md)
-- [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
-- [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [Views come late on nodes that are short of CPU](bug-starved-views.md)
-- [A subscriber to millions of rows kept starting again](bug-large-subscriber.md)
-- [Data expired for good if most clocks were ahead](bug-most-clocks-ahead.md)
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
-- [A session's time zone was ignored](bug-session-zone.md)
-- [A few good statements failed with a false reason](bug-refused-spellings.md)
 
-These are fixed:
+### Fixed: SQL and its answers
 
-- [A table stored the double -0 as 0](bug-negative-zero.md)
-- [Partitions added to the log lost records, and counted others twice](bug-added-partitions.md)
 - [ALTER does not reach inner views](bug-alter-misses-inner-views.md)
 - [A view answered under the `on_error` that its source used to have](bug-altered-source.md)
-- [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
-- [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
-- [A backfill ignored the memory limit](bug-backfill-memory.md)
-- [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
-- [The data of a cancelled COPY could be run as a statement](bug-cancelled-copy.md)
-- [A write that said it had failed took effect](bug-cancelled-writes.md)
-- [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
-- [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
 - [A CHAR is not found in a list of texts with trailing spaces](bug-char-in-list.md)
 - [A literal of type CHAR is cut to one character](bug-char-literal.md)
-- [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
-- [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
-- [A deleted row stayed, because compaction had left only its tombstone](bug-compacted-deletion.md)
-- [A gzip or zstd batch could not be read](bug-compressed-topics.md)
-- [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
-- [A copy of the log made the original answer wrongly](bug-copied-log.md)
-- [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
-- [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
-- [COPY drops what follows a binary file's end](bug-copy-ends.md)
-- [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
-- [COPY wrote output that could not be read back](bug-copy-separators.md)
-- [One read stopped all input after its reader had left](bug-costly-read.md)
-- [A costly view froze the others, and could not be dropped](bug-costly-view.md)
 - [The reads of one string ignored `default_transaction_isolation`](bug-default-isolation.md)
 - [A drop that was delayed on its way to the log was not checked again in full](bug-delayed-drop.md)
-- [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
-- [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
-- [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
-- [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
-- [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
 - [Subscriptions and kept reads miss a change to an equal value](bug-equal-values.md)
 - [`skewproof.errors` hid a lagging view's errors, and failed beside other views' changes](bug-errors-of-lagging-views.md)
 - [A key that failed on two streams' values was left out silently](bug-failing-key-across.md)
 - [One listed value that failed broke every read](bug-failing-keys.md)
-- [A router that kept dying stopped all checkpoints](bug-failing-router.md)
-- [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
-- [Four pages left out what a user must know](bug-false-instructions.md)
-- [`/readyz` said the wrong thing](bug-false-ready.md)
-- [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
-- [An outage during a topic's first compaction could erase its newest messages](bug-first-compaction.md)
 - [postgres_fdw compared texts by another collation than it declared](bug-foreign-collation.md)
-- [A note about another log halted an intact cluster for good](bug-foreign-note.md)
 - [A parameter of a type that is missing is read as another](bug-foreign-parameters.md)
-- [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
-- [A disk from an earlier Kafka overwrote the healthy controllers' metadata](bug-former-cluster-disk.md)
-- [A worker's death suspended a view that the others had room for](bug-full-recovery.md)
-- [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)
-- [Small views held up all input](bug-held-input.md)
-- [One view of long texts stopped all checkpoints](bug-huge-text.md)
-- [Idle transactions stopped all input](bug-idle-transactions.md)
-- [TRUNCATE of one partition deleted every row](bug-ignored-clauses.md)
-- [INSERT ignores some clauses](bug-ignored-insert-clauses.md)
-- [Kafka's client can acknowledge a record that the broker refused](bug-inferred-acknowledgement.md)
 - [A view kept other rows than its query, when only a subquery had the order](bug-inner-order.md)
-- [An INSERT stored other values than it was given](bug-insert-types.md)
-- [A parameter within an inserted expression was taken for text](bug-inserted-parameters.md)
-- [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
-- [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
-- [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
 - [A kept aggregate can filter groups in place of rows](bug-kept-filter.md)
 - [A kept aggregate counts a group that its view skips](bug-kept-overflow.md)
-- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
-- [The largest searches waited behind another user's endless ones](bug-largest-searches.md)
 - [A late drop removed somebody else's view](bug-late-drop.md)
-- [A guard that was paused could elect a copy that was behind](bug-late-election.md)
-- [A test went on before its node had stopped](bug-late-pause.md)
-- [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)
-- [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
-- [A view that a critical view reads was suspended for its memory limit](bug-limit-above-critical.md)
-- [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
-- [A long `IN` stalled every view](bug-long-list.md)
-- [After the store was emptied, input was never trimmed again](bug-lost-origin.md)
-- [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
-- [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
-- [A deleted row stayed, because Debezium made up its version](bug-made-up-version.md)
-- [A store that was out of date for a moment cost every view](bug-misleading-store.md)
-- [Some of Debezium's events are misread](bug-misread-changes.md)
-- [Rare forms of upserts were misread](bug-misread-upserts.md)
-- [More of Debezium's values were misread](bug-misread-values.md)
-- [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
-- [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
-- [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
-- [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
-- [A read of a shared view could get another copy's error](bug-neighbours-error.md)
-- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [Tables and views stored the double -0 as 0](bug-negative-zero.md)
 - [A RANGE frame over a NUMERIC misses rows at its edge](bug-numeric-frames.md)
-- [One old disk lost messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
-- [Five small departures from the operator's documents](bug-operator-departures.md)
-- [A view that reads others could be suspended for a large statement](bug-outrun-by-a-statement.md)
 - [A constant with very many zeros at its end is refused](bug-padded-constant.md)
-- [A panic in taking a read's request ended the worker](bug-panic-in-request.md)
-- [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
-- [A view that had not grown was suspended for the memory of its own migration or resync](bug-passing-memory.md)
-- [A password in an S3 endpoint reached the logs](bug-password-in-endpoint.md)
 - [A subscription to a plain view kept its old definition](bug-plain-view-subscription.md)
-- [An owner could supply the inner view of another user's view](bug-planted-inner-view.md)
-- [Another account could plant a note, or a link in its place](bug-planted-note.md)
-- [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
 - [A few values printed otherwise than in PostgreSQL](bug-printed-corners.md)
-- [The producers changed or gave up on good records](bug-producers-good-records.md)
-- [A stream missed messages after a restore that it did not notice](bug-quick-restore.md)
-- [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
-- [Three rare forms of input were misread](bug-rare-input.md)
-- [The readers of a suspended view could keep it suspended, or fail with it](bug-readers-of-suspended-views.md)
-- [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
-- [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
-- [The Python producer took a redirect for success](bug-redirected-producer.md)
-- [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
+- [A few good statements failed with a false reason](bug-refused-spellings.md)
 - [A replacement pointed a dependent at another relation](bug-renamed-twice-read.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)
-- [A replacement was not held to its owner's quota](bug-replacement-beyond-quota.md)
-- [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
-- [One broker's bad disk erased the two good copies](bug-returning-disk.md)
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)
 - [Rewriting a view's subquery changed its rows](bug-rewritten-subqueries.md)
 - [Two keys of a ROLLUP that had the same value were taken for one](bug-rollup-keys.md)
-- [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
+- [A filter or a top-N on a decimal mean could miss a group](bug-rounded-means.md)
 - [A bare name meant `public`, whatever the `search_path`](bug-search-path.md)
 - [A session could run what PostgreSQL would have refused](bug-session-leftovers.md)
 - [Settings that were ignored, or outlived their transaction](bug-session-settings.md)
-- [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
-- [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
-- [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
+- [A session's time zone was ignored](bug-session-zone.md)
 - [`SHOW` ended with the tag of a `SELECT`](bug-show-tag.md)
-- [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
-- [The test of a slow view raced its backlog against its size](bug-slow-and-large.md)
-- [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
-- [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
-- [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
+- [Five small differences from PostgreSQL](bug-small-differences.md)
 - [A prepared statement misread a replaced view](bug-stale-statement.md)
-- [Subscribers that stopped reading exhausted a gateway's memory](bug-stalled-readers.md)
-- [Readers starved a recovery](bug-starved-recovery.md)
-- [A large statement was seen in parts](bug-statement-in-parts.md)
-- [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
 - [A parameter that was declared as a text took its neighbour's type](bug-string-parameters.md)
+- [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
+- [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
+- [A view that sorts by a window function was refused](bug-window-in-order-by.md)
+- [A resync that subscriptions never heard of](resync-baseline.md)
+
+### Fixed: input and writes
+
+- [An Arrow time beyond the calendar reads back as infinity](bug-arrow-calendar.md)
+- [The data of a cancelled COPY could be run as a statement](bug-cancelled-copy.md)
+- [A write that said it had failed took effect](bug-cancelled-writes.md)
+- [COPY drops what follows a binary file's end](bug-copy-ends.md)
+- [COPY lost a file's rows, and wrote arrays unescaped](bug-copy-lines.md)
+- [COPY wrote output that could not be read back](bug-copy-separators.md)
+- [TRUNCATE of one partition deleted every row](bug-ignored-clauses.md)
+- [INSERT ignores some clauses](bug-ignored-insert-clauses.md)
+- [An INSERT stored other values than it was given](bug-insert-types.md)
+- [A parameter within an inserted expression was taken for text](bug-inserted-parameters.md)
+- [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
+- [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
+- [The producers changed or gave up on good records](bug-producers-good-records.md)
+- [Three rare forms of input were misread](bug-rare-input.md)
+- [The Python producer took a redirect for success](bug-redirected-producer.md)
+- [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
+- [A large statement was seen in parts](bug-statement-in-parts.md)
+- [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
+- [Times that changed on their way in](bug-time-parameters.md)
+
+### Fixed: stalls and memory
+
+- [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
+- [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
+- [One read stopped all input after its reader had left](bug-costly-read.md)
+- [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
+- [`/readyz` said the wrong thing](bug-false-ready.md)
+- [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)
+- [Small views held up all input](bug-held-input.md)
+- [Idle transactions stopped all input](bug-idle-transactions.md)
+- [A subscriber to millions of rows kept starting again](bug-large-subscriber.md)
+- [The largest searches waited behind another user's endless ones](bug-largest-searches.md)
+- [A long `IN` stalled every view](bug-long-list.md)
+- [The only router, and healthy workers, were evicted for falling behind](bug-needless-evictions.md)
+- [A panic in taking a read's request ended the worker](bug-panic-in-request.md)
+- [Many connections' prepared statements could fill a gateway's memory](bug-parsed-statements.md)
+- [`up` moved to other ports after a crash](bug-ports-after-a-crash.md)
+- [Many dashboards that poll wait for seconds](bug-slow-polls.md)
+- [Subscribers that stopped reading exhausted a gateway's memory](bug-stalled-readers.md)
+- [One short statement made values without bound](bug-swollen-values.md)
+- [TRUNCATE of a large table killed its gateway](bug-truncate-memory.md)
+- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
+- [One producer could have every other's requests refused, or held up](bug-unfinished-uploads.md)
+- [Every gateway was unready while one view resynced](bug-unready-in-a-resync.md)
+- [`up` ended every node when its output could not be written](bug-unwritable-output.md)
+
+### Fixed: suspension and sharing
+
+- [A backfill ignored the memory limit](bug-backfill-memory.md)
+- [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
+- [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
+- [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
+- [A critical shared view had input refused for rows that nobody selected](bug-critical-shared-view.md)
+- [A view was suspended for a limit that had been lifted](bug-lifted-limit.md)
+- [A view that a critical view reads was suspended for its memory limit](bug-limit-above-critical.md)
+- [Views were lost, or held up the log, because another was slow or suspended](bug-lost-by-suspension.md)
+- [A read of a shared view could get another copy's error](bug-neighbours-error.md)
+- [A view that reads others could be suspended for a large statement](bug-outrun-by-a-statement.md)
+- [A view that had not grown was suspended for the memory of its own migration or resync](bug-passing-memory.md)
+- [A view of a recent range was dropped without FORCE, though it could not be built again](bug-ranged-drop.md)
+- [The readers of a suspended view could keep it suspended, or fail with it](bug-readers-of-suspended-views.md)
+- [Views of a recent range were lost with their shared view](bug-shared-ranges.md)
+- [A view that had fallen behind a table did not catch up, and was suspended](bug-slow-catching-up.md)
+- [A view waits for a shared view that is stuck on other rows](bug-stuck-shared-view.md)
 - [An outage of the routers suspended views for good](bug-suspended-by-outage.md)
 - [A CREATE that failed because of a suspension left its view](bug-suspended-create-stays.md)
 - [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
-- [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
 - [A view that was suspended as it left a shared view could not be resumed](bug-suspended-while-leaving.md)
-- [One short statement made values without bound](bug-swollen-values.md)
-- [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
-- [Times that changed on their way in](bug-time-parameters.md)
-- [TUMBLE and HOP are overlooked by renaming, replacing and sampling](bug-time-window-sources.md)
-- [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
-- [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
-- [A producer's INSERT or COPY filled a gateway's memory](bug-unbounded-writes.md)
-- [Views were given up in an unfinished copy of the store](bug-unfinished-copy.md)
-- [One producer could have every other's requests refused, or held up](bug-unfinished-uploads.md)
-- [A disk that was not mounted for a few seconds cost the archives](bug-unmounted-archives.md)
-- [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
-- [Every gateway was unready while one view resynced](bug-unready-in-a-resync.md)
-- [Retention could pass a stream unreported](bug-unreported-retention.md)
-- [`up` ended every node when its output could not be written](bug-unwritable-output.md)
-- [Two bounds on hostile users made others wait](bug-waits-behind-others.md)
+
+### Fixed: checkpoints, recovery and trimming
+
+- [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
+- [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
+- [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
+- [A router that kept dying stopped all checkpoints](bug-failing-router.md)
+- [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
+- [A node does not start while a file stands in its store's place](bug-file-for-a-store.md)
+- [A worker's death suspended a view that the others had room for](bug-full-recovery.md)
+- [One view of long texts stopped all checkpoints](bug-huge-text.md)
+- [After the store was emptied, input was never trimmed again](bug-lost-origin.md)
+- [A store that was out of date for a moment cost every view](bug-misleading-store.md)
+- [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
+- [Data expired for good if most clocks were ahead](bug-most-clocks-ahead.md)
+- [New views kept the log from being trimmed](bug-new-views-keep-log.md)
+- [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)
+- [Sharing lost views whose input had been trimmed](bug-shared-view-lost.md)
+- [Readers starved a recovery](bug-starved-recovery.md)
+- [Views were given up in an unfinished copy of the store](bug-unfinished-copy.md)
+- [A disk that was not mounted for a few seconds cost the archives](bug-unmounted-archives.md)
+- [One node that could not read the store held up a recovery](bug-worker-without-store.md)
+
+### Fixed: Kafka and the log
+
+- [Partitions added to the log lost records, and counted others twice](bug-added-partitions.md)
+- [A deposed leader's copy erased entries that were committed after it](bug-committed-in-a-later-epoch.md)
+- [A controller's damaged snapshot stopped it for good, or was believed](bug-controller-snapshots.md)
+- [A copy of the log made the original answer wrongly](bug-copied-log.md)
+- [Data of an earlier build was overwritten, or taken for damaged](bug-earlier-formats.md)
+- [A failed request could make a Kafka partition seem wholly trimmed](bug-false-watermarks.md)
+- [An outage during a topic's first compaction could erase its newest messages](bug-first-compaction.md)
+- [A note about another log halted an intact cluster for good](bug-foreign-note.md)
+- [A controller that had forgotten that it led crashed at every start](bug-forgetful-controller.md)
+- [A disk from an earlier Kafka overwrote the healthy controllers' metadata](bug-former-cluster-disk.md)
+- [Kafka's client can acknowledge a record that the broker refused](bug-inferred-acknowledgement.md)
+- [Long definitions stopped the control log from being trimmed](bug-large-snapshot.md)
+- [A guard that was paused could elect a copy that was behind](bug-late-election.md)
+- [One bit on the way to the embedded log changed an acknowledged record](bug-log-wire.md)
+- [One old disk lost messages of a topic that a stream reads](bug-old-disk-of-another-topic.md)
+- [On Kafka, a cluster with many views could not restart](bug-recovery-stampede.md)
+- [Tables came back empty, because an old definition was now refused](bug-refused-on-replay.md)
+- [One broker's bad disk erased the two good copies](bug-returning-disk.md)
+- [A copy of the log that advertised its original's addresses stalled the original](bug-same-addresses.md)
+- [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
+- [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
+- [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
+- [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
 - [Settings weakened on a running log lost records](bug-weakened-topics.md)
-- [A view that sorts by a window function was refused](bug-window-in-order-by.md)
+
+### Fixed: topics and change events
+
+- [A deleted row stayed, because compaction had left only its tombstone](bug-compacted-deletion.md)
+- [A gzip or zstd batch could not be read](bug-compressed-topics.md)
+- [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)
+- [Records that were deleted from a topic came back after an outage, and a stream counted them](bug-deleted-records.md)
+- [One partition without a leader stopped the rest of a gateway's share](bug-leaderless-partition.md)
+- [Messages at the offsets of a topic's lost tail were missed](bug-lost-tail.md)
+- [A table versioned by Debezium's LSN lost changes](bug-lsn-order.md)
+- [A deleted row stayed, because Debezium made up its version](bug-made-up-version.md)
+- [Some of Debezium's events are misread](bug-misread-changes.md)
+- [Rare forms of upserts were misread](bug-misread-upserts.md)
+- [More of Debezium's values were misread](bug-misread-values.md)
+- [An insertion lost to a deletion from another partition, or from an earlier build](bug-moved-topic-keys.md)
+- [A table with another key than its source's kept old rows, and deleted a wrong one](bug-other-key.md)
+- [A stream missed messages after a restore that it did not notice](bug-quick-restore.md)
+- [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
+- [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
+- [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
+- [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
+- [Events that could mean two things were taken to mean one](bug-unclear-events.md)
+- [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
+- [Retention could pass a stream unreported](bug-unreported-retention.md)
+
+### Fixed: security and quotas
+
+- [Another account could empty a file through `scripts/kafka`, and anyone could order a recovery](bug-kafka-script-trusted-strangers.md)
+- [A refused Kafka setting showed its password, and a client could use up a topic's offsets](bug-kafka-secrets-and-offsets.md)
+- [A password in an S3 endpoint reached the logs](bug-password-in-endpoint.md)
+- [An owner could supply the inner view of another user's view](bug-planted-inner-view.md)
+- [Another account could plant a note, or a link in its place](bug-planted-note.md)
+- [A replacement was not held to its owner's quota](bug-replacement-beyond-quota.md)
+- [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
+- [Two bounds on hostile users made others wait](bug-waits-behind-others.md)
+
+### Fixed: tests and documents
+
+- [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
+- [Four pages left out what a user must know](bug-false-instructions.md)
+- [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
+- [A test went on before its node had stopped](bug-late-pause.md)
+- [Five small departures from the operator's documents](bug-operator-departures.md)
+- [The test of a slow view raced its backlog against its size](bug-slow-and-large.md)
+- [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
+- [An acknowledged entry that a simulated power cut lost](fsync-after-a-power-cut.md)
 
 ## Older words
 

@@ -43,4 +43,4 @@ Otherwise a first version could show a producer in neither partition, and a copi
 
 One run of a test build on a busy host, with folders on one disk: 6 million records, in a view whose checkpoint takes 97 MB, and about as much input.
 The backup took 0.6 s, and a second one 0.06 s. The restore took 0.4 s, and the view could be read 2.3 s later.
-A backup of 20 GB, and what it does to the main job's staleness, have not been measured.
+A backup of 10.6 GB was later [timed beside the main job](figures-of-one-commit.md#runs-at-eb9b9139). One of 20 GB has not been.

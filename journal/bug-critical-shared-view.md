@@ -26,8 +26,7 @@ Now only views of one relation leave, and only if no two have the same constants
 Input is still refused until the views are built. Meanwhile a worker holds both them and the shared view.
 The log has a new kind of decision, which earlier builds cannot read, so the format of messages is now 20 and the two builds do not run together.
 
-## What remains
+## What replaced it
 
-Joins, and views with equal constants, stay shared. A copy of the common rows for each could be many times the shared view, and nothing would drop those copies, since they are critical.
-Giving each a `memory_limit` takes it out of the shared view.
-The test is in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).
+Joins, and views with equal constants, stayed shared and were still refused. A copy of the common rows for each could be many times the shared view, and nothing would drop those copies, since they are critical.
+[Narrow shared views](narrow-shared-views.md) cover them too, so `Unshare` is gone.

@@ -36,8 +36,22 @@ A view's own rows still had 0 for -0: what it listed or grouped by, its extremes
   and listing doubles as text would print and parse each. A group has one more minimum, and a packed row one more field. An expression of two relations carries the sign in the same way, and no longer a text.
   Filters and orders look through the sign, so reads keep their lookups.
 
-A view that release 36e11a6 compiled keeps its keys until it is replaced, and no build can bring back a sign that its checkpoints do not have.
+## Views of the release
 
-## The test
+A stored view stands as it was compiled, so those of 36e11a6 went on dropping the signs of new rows. Nor could one be replaced once its input was trimmed: the new view needed a sign that the old one had not saved.
 
-[`test_negative_zero.py`](../tests/tables/test_negative_zero.py).
+| option | why not, or why |
+|---|---|
+| Let an heir take a missing sign for 0, and have the upgrade replace such views | The old view would answer wrongly until its heir was built, and an heir of a new view would lose signs that the log still has. Inner views are also cut differently now, so some heirs would find no donor. |
+| Compile every view again in the upgrade | Plans and saved pages name variables by number, and those would change. |
+| **Add the signs to the compiled views** | Chosen. They go after the variables that plans name, and are the expressions that the compiler would keep, so inheritance needs no special case. |
+
+[The upgrade](../crates/cluster/upgrade/src/zero_signs.rs) does that. Pages of format 25 have no header, so the reader knows that they lack the signs, and fills in zeros. A packed row cannot be extended,
+since a plan may place it by its text. Its missing fields read as 0 instead. No build can bring back a sign that was never saved.
+
+A join on doubles has one variable for both sides, so the compiled view does not say whose zero it shows. Only such a view is compiled again, to look that up.
+At first a view that already had 64 variables got none for signs, and listed 0. That limit turned out to be only the compiler's, so the upgrade passes it.
+
+## The tests
+
+[`test_negative_zero.py`](../tests/tables/test_negative_zero.py), and [`test_released_doubles.py`](../tests/upgrades/test_released_doubles.py) on what the release itself stored.

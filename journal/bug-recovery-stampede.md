@@ -11,7 +11,7 @@ Every view replayed every partition at once. Each reader of a partition needs a 
 
 ## The fix
 
-On Kafka, three replays of a partition read at a time, and three more for critical views and tables (`router/src/turns.rs`). One that takes
+On Kafka, three replays of a partition read at a time, and three more for critical views and tables (`router/src/history/turns.rs`). One that takes
 over a second closes its reader and queues again. The same restart now takes 7 s, and the router reaches 668 MB.
 
 ## The test

@@ -20,17 +20,13 @@ A view's tree is printed and parsed again, and `- -a` printed as the comment `--
 
 None.
 
-## What remains
+## Rules of the parser that cannot be hooked
 
-These should run, or fail with `0A000`. None gives a wrong answer.
+| Statement | Cause | Now |
+|---|---|---|
+| `ROLLUP((a + 1) / 10)`, and `CUBE` | The parser takes the first bracket for a list. | [The tokens](../crates/language/sql/src/respell.rs) get another pair of brackets. |
+| `FETCH FIRST (2) ROWS ONLY` | The parser wants a bare value. | The brackets are dropped, or the clause becomes a `LIMIT`. An expression before `WITH TIES` is refused by name. |
+| `FROM ONLY t` | The parser takes `ONLY` for a table's name. | It is refused by name. Dropping the word would change a stored definition that reads a relation named `only`. With an alias or a schema it is still a syntax error. |
+| `SELECT k, a FROM t GROUP BY k`, where `k` is the primary key | A key did not cover the other columns. | Each that is read becomes a key. |
 
-| Statement | Error | Cause | Write instead |
-|---|---|---|---|
-| `ROLLUP((a + 1) / 10)`, and `CUBE` | `42601` | The parser takes the first bracket for a list. | `ROLLUP(((a + 1) / 10))` |
-| `FETCH FIRST (2) ROWS ONLY` | `42601` | The parser wants a bare value. | `LIMIT 2` |
-| `FROM ONLY t` | `42P01` | The parser takes `ONLY` for a table's name. | `FROM t` |
-| `FETCH c` | `42601` | The parser wants a direction. | `FETCH NEXT FROM c` |
-| `SELECT k, a FROM t GROUP BY k`, where `k` is the primary key | `42803` | A key does not cover the other columns. | `GROUP BY k, a` |
-
-No fix was built. The first four are in rules of the parser that our dialect does not hook, and a logged definition may read a relation that is named `only`. The last would be a new feature.
-Their test is in [`test_known_issues_small.py`](../tests/known_issues/test_known_issues_small.py).
+Their test is [`test_respelled_queries.py`](../tests/sql/test_respelled_queries.py).

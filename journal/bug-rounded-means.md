@@ -14,5 +14,8 @@ A tester timed a top 3 of 150,000 spread groups with one mean at 3.3 to 4.8 s, a
 **Exact means are no longer widened**, if they have at most 13 digits. A group's true mean is no better than that of its best part, and rounding it to 16 digits or more cannot carry it past a number that has fewer.
 So the keys break such ties again. [`test_tied_means.py`](../tests/sql/test_tied_means.py) has the tester's case.
 
-**What remains.** Ties on a mean that is rounded, such as a third, are still all fetched. We looked for a tighter bound, but a part does not know its group's sum and count, which decide the scale. Of two groups whose
-parts are alike, one can really have more digits, and so rank first. [`test_known_issues_answers.py`](../tests/known_issues/test_known_issues_answers.py) shows that, and is expected to fail.
+**Nor are most rounded ones.** We had thought that a group's sum and count always decide its mean's scale, so that no part could bound it. But PostgreSQL guesses a quotient's size from its operands' first digits
+in base 10,000, and that guess is wrong only if they are equal and the quotient lies from 1 to 2 times a power of 10,000. Anywhere else the scale follows from the quotient alone, and rounding keeps means in order.
+The same file has a test with a mean of five and a third.
+
+**What remains.** Ties on a rounded mean in that stretch, such as four thirds, are all fetched. There 16,000 / 12,000 really does get more digits than 4 / 3, and ranks first. [The manual](../docs/polling.md#reads-that-are-not-kept) states this limit.

@@ -11,5 +11,8 @@ A resync would take a second, but comes only at 1,024 versions, and the limit of
 
 **The cost.** Such a view that really is too slow is suspended later, after a wasted build. With a limit of 6 s, a tester saw that take about 24 s more.
 
-**What remains.** The view is stale for that minute, and a critical one until it catches up or is 1,024 versions behind. Building it again sooner would be wrong for a view whose build takes longer than catching up, and we cannot yet tell which that is.
-The last test in [`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py) shows it, and is expected to fail.
+**The second fix.** That left the view stale for a minute. Building it again sooner seemed wrong for a view whose build takes longer than catching up, and we could not tell which that is.
+We need not know. Workers count the rows that they compare for a view, and the leader [has it resynced](../crates/cluster/coordinator/src/catching_up.rs) once those pass twice what a snapshot would read.
+A rule in seconds was rejected, because it would misjudge both costly expressions and busy hosts. Merging several versions into one step was rejected too: two routers may work out the same slice, and would have to agree on the steps.
+
+In [`test_catching_up.py`](../tests/isolation/test_catching_up.py) the resync came 3.7 s into the burst and took 231 ms. Walking back to an old row still costs as many steps as it has changed since.

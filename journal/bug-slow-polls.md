@@ -1,6 +1,6 @@
 # Many dashboards that poll wait for seconds
 
-**The delay to subscribers has a fix. The polls' own waits do not.** No answer is wrong.
+No answer was wrong. [Thousands of dashboards](ten-thousand-dashboards.md) had further causes.
 
 **How it shows.** In the benchmark, 400 pollers of `peaks` at 2M events/s had a p99 wait of 11 s, and subscribers were 2.9 s stale, against 0.5 s without them.
 
@@ -20,7 +20,9 @@ The benchmark was not run again at its full size, so other causes may remain the
 
 **The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
 ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. Those that differ only in a constant that an expression equals, as the test's do, now share one hidden view.
-But each is run plainly until that is built. Others would have to share one scan, or be refused, and neither has been tried.
+But each was run plainly until that was built, and a hundred scans at once starved the build.
 
-**The test.** `test_dashboards_that_poll_are_answered_in_time_and_delay_no_subscriber` in [`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py), which is expected to fail.
-Its pollers waited up to 11.5 s on a busy host, while its subscriber stayed fresh.
+**The fix.** They [take turns](../crates/cluster/gateway/src/reads/aggregates.rs), two at a time, and each looks for the hidden view again after its wait. The turns end as soon as a read shows that no view will be made.
+Aggregates that share nothing, beyond the budget of eight, still scan each time.
+
+**The test.** The first in [`test_crowds_of_polls.py`](../tests/reads/test_crowds_of_polls.py). Its pollers used to wait up to 11.5 s on a busy host.

@@ -20,7 +20,9 @@ A router that was held up for 3 s was also [evicted as stuck](bug-needless-evict
 Beside the ranking, 1 tick of 150 took over 2 s (2.3 s), and the router was not evicted. Before, ticks took up to 15 s. With 2,048 parts in a step, some still took 8 s or more, probably because
 a router gives a long job a slice after every version that it closes. Closing all the versions that are ready first was not tried.
 
-The fan-out needs hash tables that grow a little at a time, and a list of changed groups that is kept from page to page. The many small views need their messages to be sent together. None of that was tried.
+Since then, changed groups are [kept from page to page](thousands-of-views.md), and linking rows and indexing a heavy key can be paused. That was not enough.
+In three runs on a busy host, the many small views and the ranking each passed twice, and missed with 2.5 and 2.1 s. Beside the fan-out, the worst tick took 5 to 8.5 s.
+In one profile its first tick was the worst, while the 400,000 rows were still arriving, and collapsing huge pages took a quarter of the nodes' time. Neither was followed up.
 
 **The cost.** Changes to merged groups are routed in batches of 512, in place of 2,048. In single runs, the ranking took 22% more time and the fan-out 16% less, which may be noise. No format or message changes.
 

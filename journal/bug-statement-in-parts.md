@@ -35,3 +35,19 @@ after 250 MB to admit that some rows were saved. It now requires that none is.
 - While large statements keep coming, any view that cannot keep up is suspended later.
 - The pieces of a gateway that died stay in its partition's router and checkpoints for the next 4,096 entries.
 - Messages have format 16. The log has a new kind of entry, and the stored format is 25.
+
+## A statement with a threshold
+
+A statement turns its rows into records as they come, so that the gateway never holds them all. A test of that passed its limit of 600 MiB now and then.
+We first blamed memory left over from loading the table, and narrowed the test to `TRUNCATE`. That guess was wrong, and the test measures every statement again.
+A condition such as `v < 100` is answered by a search, in which cells pass over most rows quickly, but the gateway holds all that it finds.
+
+These are for `INSERT INTO copy SELECT * FROM t WHERE v < n` on a table of 2 million rows, with two workers. Each design ran three times in a release build on a busy host, the first two alternately.
+
+| design | 10 rows: CPU-seconds | 500,000 rows: CPU-seconds | the gateway's peak |
+|---|---|---|---|
+| Always search (eb9b9139) | 0.05 to 0.10 | 2.7 to 3.3 | 385 to 417 MiB |
+| Always read page by page (9cc53108) | 0.76 to 1.09 | 1.3 to 1.6 | 126 to 133 MiB |
+| **Search, and start again by pages once it holds 16 MiB** | 0.05 to 0.08 | 1.4 to 1.6 | 128 to 134 MiB |
+
+The second design was merged before its small case had been timed, and that case turned out thirteen times dearer. A plain `SELECT` with a threshold still always searches.

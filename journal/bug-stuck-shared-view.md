@@ -1,6 +1,6 @@
 # A view waits for a shared view that is stuck on other rows
 
-**This is fixed only while the log is short.** With a long log it still breaks promise 8.
+**The fix below helped only while the log was short.** [Narrow shared views](narrow-shared-views.md) now come first, and it is kept for rows that some view does select.
 
 **How it shows.** Eight views differ in one constant, and so are read from one shared view. Records arrive that none of them selects, and that are very costly to join. A view's own three records
 then showed only after about 11 s, or after 61 s in a cluster that has no other view.
@@ -28,8 +28,5 @@ But a lower figure would also give up shared views that are only taking in an or
 Building the views' own cells *beside* the shared view would make a wrong guess harmless, but needs a new kind of control entry. And with a long log, any build takes more than 2 s. The cure is for the shared view to
 set aside the rows of constants that no view selects, and to join them only when a view asks for them. Neither was tried.
 
-**The tests.** [`test_stuck_shared_view.py`](../tests/views/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, that a large statement unshares nothing, and that the rule of 10 s still applies.
-[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing. `test_a_view_of_a_long_log_stays_fresh_when_its_shared_view_is_stuck` in
-[`test_known_issues_staleness.py`](../tests/known_issues/test_known_issues_staleness.py) is expected to fail.
-
-**Until then,** create the view with a `memory_limit`, which keeps it out of any shared view.
+**The tests.** [`test_stuck_shared_view.py`](../tests/views/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, and that a large statement unshares nothing.
+[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing.

@@ -18,3 +18,11 @@ No limit was changed. `scripts/test` now goes on past a failure, and ends with e
 **The test.** [test_failure_summary.py](../tests/project/test_failure_summary.py) checks that summary.
 
 **The cost.** The tests that run alone add about two minutes.
+
+## Three later failures
+
+| What failed | The cause | The fix |
+|---|---|---|
+| A node crashed as it ended, in the test of a rolling restart. In a later run, so did `skewproof reference`. | OpenSSL freed its tables at exit while Kafka's threads still used them. That is inferred from the crashes' addresses in `libcrypto`. | OpenSSL is told not to free them. The first fix left out the benchmark's program, so the log's client now does it too. |
+| The test of an outage of S3 waited for ever for a warning, in three runs of six. | Only a read that failed within 5 s was logged. Since the client retries eight times, the first failure takes 4 to 5 s or more. The recovery itself was right. | The first failure is always logged. |
+| Four fault scenarios, in a run beside six builds, at a load average of 300. | The brokers' controllers took seconds for each event, and timed out. We had trusted `nice` to protect the run, but the kernel first divided the cores evenly among the terminals. | None in the code. A full run needs the host to itself. |

@@ -33,5 +33,5 @@ Another tester saw a worker whose mount was empty for 13 s stay out for a minute
 ## What remains
 
 - A node is found out only by a read, which takes 5 to 10 s. A router that can read the marker but not the checkpoints stops its partitions for that long again when its time is up.
-- If the leader cannot read the store either, or finds a part of it missing, nobody is shut out. The recovery waits, and `error` shows the leader's trouble. [`test_known_issues_store_access.py`](../tests/known_issues/test_known_issues_store_access.py) shows it, and is expected to fail.
-  To shut nodes out with nobody vouching for the store would cost every recovery its progress in an outage of the store. Other nodes would have to vouch for it in their heartbeats, which was not tried.
+- If the leader cannot read the store either, routers vouch for it by reading its marker. Only a node that cannot read the marker is then shut out, since one that lacks other objects may not be at fault.
+  To shut nodes out with nobody vouching would cost every recovery its progress in an outage of the store.

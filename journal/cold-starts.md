@@ -1,6 +1,6 @@
 # Every cold start may be a clone
 
-Each leader has a reservation of its own. After a cold start the previous one is kept for 7 days of running.
+Each leader has a reservation of its own. After a cold start the previous one is kept until an operator deletes it.
 
 ## The problem
 
@@ -16,12 +16,15 @@ a stopped original is safe only for a time.
 |---|---|---|
 | Replace at once, as before | lost in two intervals | 1 set of checkpoints |
 | Add the host's name or the machine's id to the place | still lost to a clone on the same host | n sets, wherever a container gets a new name |
-| Keep for ever | safe | n sets |
-| **Keep for 7 days** | safe for 7 days | a week's restarts: 10,000 sets for a crash every minute |
+| **Keep for ever** | safe | n sets |
+| Keep for 7 days | safe for 7 days | a week's restarts: 10,000 sets for a crash every minute |
 | The same, newest eight only | lost to a clone that crashes nine times | 9 sets |
 | The same, and the shortest run gives way | safe for 7 days, unless the clone has many runs that are each longer than the original's last | 9 sets |
 
 The last was built first, and [a review](review-of-losses.md) lost an original to it with nine restarts. Any cold start may be the clone's, so no cap is safe.
+
+Seven days came next, and went for the same reason: a clone that ran for eight deleted the only copy of a stopped original's views, under default settings and without a word.
+Keeping for ever costs room at each restart of the whole cluster, which rolling upgrades have made rare. The sets share the segments that the restarted cells [attach](attaching.md), and the leader names the object to delete.
 
 Releasing them when the store is full was rejected too. A full store costs time and an operator can mend it, and the coordinator names the objects. A deleted checkpoint cannot be mended.
 
@@ -37,8 +40,8 @@ The old code guessed from versions, and two clones wrote to one name in turn. No
 
 - **Capping the reservations seemed to cap the store.** It does not by itself: the oldest reservation also covers every later blob of an unknown writer, and so all later runs' garbage. A leader
   therefore takes over the writers of each reservation that it releases. It must not take over those of one that it keeps, since they may be a running original's.
-- **The wall clock seemed fit for the 7 days.** A clone of a cluster that stopped a month ago would release it at once. They are counted in running time.
+- **The wall clock seemed fit for the 7 days.** A clone of a cluster that stopped a month ago would release it at once. They were counted in running time.
 
 ## The tests
 
-`test_shared_store.py`, and the unit tests of `predecessors.rs` for the 7 days.
+`test_shared_store.py`, and the unit tests of `predecessors.rs`.

@@ -1,6 +1,6 @@
 # What a version costs
 
-**Decision.** Memory gets huge pages only once it has filled. The coordinator finds nodes by a hash, and decides only when a cut may be due.
+**Decision.** Memory does not start in huge pages. (We first collapsed it as it filled, and [later replaced that](stages-of-staleness.md).) The coordinator finds nodes by a hash, and decides only when a cut may be due.
 The time between cuts grows with the square root of the number of workers.
 
 ## The problem
@@ -60,7 +60,26 @@ The two runs also divide each role's cost into a part for versions and a part fo
 | log | 0.30 | 0.10 | 0.20 | 0.2 | Appends to the control log, and sending them to its readers. |
 | coordinator | 0.10 | 0.04 | 0.06 | 0.05 | Reviews of all workers, 40 times a second. |
 
-The last column comes from a profile of the earlier build. `task_peaks` has not been profiled, and its workers cost more than twice as much.
+The last column comes from a profile of the earlier build. [The stages of staleness](stages-of-staleness.md) has the same for `task_peaks`.
+
+## Old against new: cheaper, and staler
+
+7078ad4 (*old*) and 22415ca (*new*) took turns on the quiet host, three times for each view, on three seeds. Each run lasted 30 s, had a move every 8 s, and was exact.
+The old build's producers sent plain requests, and the new one's used channels. Times are in ms.
+
+| view | build, processes × workers | p50 | p99 | p99 after the first 5 s | all cores | workers, gateway, routers, log, coordinator (medians) |
+|---|---|---|---|---|---|---|
+| `peaks` | old, 200 × 1 | 62, 58, 58 | 783, 108, 111 | 775, 93, 100 | 12.5, 11.6, 11.4 | 5.41, 3.52, 1.53, 0.71, 0.34 |
+| `peaks` | new, 200 × 1 | 76, 75, 75 | 132, 119, 130 | 123, 115, 125 | 7.7, 7.6, 7.6 | 4.27, 1.76, 1.08, 0.32, 0.17 |
+| `peaks` | new, 10 × 20 | 72, 73, 73 | 113, 118, 126 | 113, 115, 122 | 4.5, 4.7, 4.5 | 2.01, 1.47, 0.66, 0.30, 0.11 |
+| `peaks` | the same with plain requests, once | 77 | 130 | 123 | 6.3 | 2.20, 2.81, 0.77, 0.41, 0.12 |
+| `task_peaks` | old, 200 × 1 | 69, 66, 66 | 176, 201, 160 | 159, 135, 137 | 16.5, 15.4, 15.5 | 8.57, 4.44, 1.49, 0.68, 0.33 |
+| `task_peaks` | new, 200 × 1 | 88, 90, 91 | 265, 210, 271 | 175, 150, 184 | 11.0, 11.3, 11.6 | 7.24, 2.44, 1.11, 0.33, 0.17 |
+| `task_peaks` | new, 10 × 20 | 86, 87, 87 | 196, 205, 207 | 142, 166, 151 | 7.3, 7.3, 7.3 | 4.32, 1.83, 0.68, 0.32, 0.11 |
+| `peaks` | the roofline, estimated | | | | 1.6 | 0.4, 0.8, 0.15, 0.2, 0.05 |
+
+Cores fell by a quarter to three fifths. But the median rose by 15 to 24 ms, and the p99 of `task_peaks` from 176 to 265 ms on 200 processes. We did not look for the cause of the old build's 783.
+[The stages of staleness](stages-of-staleness.md) takes it from there.
 
 ## Twenty million events a second were not held
 
@@ -80,4 +99,4 @@ With `task_peaks` and `--announce-at 0`, the worst of the first ten seconds had 
 1. The guessed plan has only a job axis, so 150,000 machines are copied to all 200 cells: 30 million rows in the first second.
 2. The planner takes the burst for the machines' usual rate, and forgets it by degrees. The view changes its shape at 0.4, 4.5 and 10.7 s. The last two rebuild every cell, and each stalls dashboards for 0.5 to 0.8 s.
 
-Neither is mended. A mix that is the median of its window's reports would save one change of shape.
+The second has since been [mended in part](bursts.md).

@@ -165,7 +165,7 @@ One run each, of 20 s. All were saturated: they refused input and were seconds s
 | 409 | `peaks` on Kafka | 3, 8, 100 | 20M, 17.6M | 6.0, 3.5, 2.9, and Kafka | 1.41M; 0.65M with Kafka | 1.3; 0.6 |
 
 **The target, twice differential-dataflow in memory, is missed.** Its fastest form did 1.06M events a CPU-second for `peaks` and 1.09M for
-`task_peaks` ([run R](../benchmarks/README.md)), with no network, log or dashboards. Its usual form, with `reduce`, was about a fifth as fast on another host.
+`task_peaks` ([run R](races.md)), with no network, log or dashboards. Its usual form, with `reduce`, was about a fifth as fast on another host.
 Seeds 402 to 406 ran on the same VM as it, and the rest on a second. The first VM's host was busy during 402 and 403, and withheld about a fifth of the CPU time wanted.
 
 Kafka was three new brokers on the same host and disk. All 291 CPU-seconds that they used from the cluster's start to its end are counted.

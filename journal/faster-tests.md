@@ -64,6 +64,19 @@ These names are gone. [A review](review-of-caveats-and-tests.md#changed-tests) b
 | Expected failures for what a source never sends | The `TRUNCATE` and the NaN of `test_a_table_equals_its_source_or_rejects_the_event` |
 | Only the first release's own code now replays format 25 | `a_marked_definition_is_checked_against_what_was_logged_before_it`, `a_plain_view_of_such_a_mixture_can_still_be_read`, `mixtures_of_types_that_postgresql_treats_otherwise`, `old_drops_and_discards_are_still_unconditional`, `only_a_marked_rename_is_followed_by_a_window_of_time`, `the_encoding_of_conditional_entries_is_pinned`, `the_stored_encoding_changes_only_with_its_number` |
 
+## The cold build grew again
+
+Between 22415ca5 and eb9b9139 the cold build went from 358 s to over 600 s, and a whole run from 27 minutes to about 37. Sorting the symbols of the release showed that 28 of its 90 MB of code were serde's decoders.
+
+- **The decoder of control entries was compiled in several crates.** An `async` function is compiled where it is awaited, and one of them called the generic decoder. It now calls a plain function.
+  The gateway's library fell from 23 to 12 MB, and the node's from 20 to 9 MB.
+- **The upgrade's crate took over seven minutes to optimise** on a busy host, and the release waited for it. Its decoder has two wrappers, which multiply its types. It runs once, so it is no longer optimised, and gets a larger stack.
+  The program grew from 175 to 199 MB. The cost to an upgrade with very many views was not measured.
+
+**That gained less than we guessed.** The next two cold builds took 719 and 583 s, both beside other heavy work, and the first of those runs took 40 minutes. No build was timed on an idle host. **The target of 30 minutes is missed.**
+In the first, everything of the server was ready three minutes before the end. The rest was DataFusion's last crates, which compile one after another on one thread each, and the benchmark that waits for them.
+
 ## What is left to gain
 
 Five tests of `serve` each run on one thread for over a minute, and their binary takes 250 s. The scenario `overload` takes six minutes by itself, and the end-to-end tests wait for it.
+The fault scenarios could start as soon as the server is built. That was not tried.

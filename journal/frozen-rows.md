@@ -41,7 +41,7 @@ Our blocks are searched without being unpacked. Readings are stored as their dec
 The results are stored once for each key that is looked up. An index of positions would save about 12 bytes a task by estimate, but one machine's rows would then take a read each, and not one for each segment.
 
 There is no merging of segments. It would change the id of every row, and every reader would have to look at them all. A segment that is half dead, or very small, is thawed and frozen again instead.
-So a table has about one segment for each round, 70 to 90 at six times its memory, and a new key is tested against each. That is the largest cost in profiles: 27% of a worker's time at first.
+So a table has about one segment for each round, 70 to 90 at six times its memory, and a new key is tested against each. That is the largest cost in profiles: 27% of a worker's time at first. [A directory](frozen-rows-at-scale.md) has since replaced the filters.
 
 ## What went wrong
 
@@ -60,3 +60,12 @@ So a table has about one segment for each round, 70 to 90 at six times its memor
 Three large runs were cut off by their time limits: Zipf-drawn changes to a table of nine times its memory, a preload of 150 million tasks, and `peaks --tables --range 24h` at a thousandth of the fleet.
 In the last, workers of 32 MiB suspended the view during its head start, which takes 4.6 GB without a limit. That was before the last two fixes, and the cause was not confirmed.
 The speed of state that fits in memory was not timed against the build before this work.
+
+## The first runs of whole clusters
+
+These are single runs. Staleness with frozen rows at the full feed had not been measured then, and neither had a range's step.
+
+| Run | Result |
+|---|---|
+| `benchmarks/large_table.py`: 30 million rows, 4 workers of 64 MiB, a quiet host of 32 cores | Loads at 0.53 million rows/s, against 2.3 million in memory. Takes 500 MB frozen and 375 MB in memory, against 2,358 MB. Later changes ran at under 0.7 million a second. |
+| `task_peaks` on `lifecycle --shrink 24 --rate 83000 --preload 12000000`, one worker of 256 MiB, 400 dashboards, a busy host | 38 bytes a task on disk, and 52 in the store. The worker was resident at 491 MB. Reads kept it busy, and the p99 was 5 s. |

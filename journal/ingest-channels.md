@@ -48,4 +48,11 @@ made on one core, packed on a second and freed on a third. The last row shows wh
 
 To get that last row without giving up the other threads, we wrote a pool whose spare threads sleep in Tokio's parking hook until the first is overworked. We dropped it after reading the scheduler, without running it.
 A thread in that hook may still count as searching for work, which stops others from being woken, and `block_in_place` moves a worker to another thread.
-The next thing to try is to decode a small batch only when its entry is packed, so that one buffer crosses cores instead of forty.
+
+## One buffer for a batch
+
+We had meant to decode a small batch only when its entry is packed. But a bad batch would then be found after it had been queued, and all decoding would move to the one task that packs.
+So a batch is still decoded at once, and then [copied into one buffer](../crates/storage/input/src/flat.rs) while it is in the cache. Its arrays and its body are freed on the core that made them.
+Each batch also took two locks fewer, and no longer searched the cuts for the backlog's age. The entry's format is unchanged.
+
+In one pair of runs of the command above, side by side at a load of 80, the gateway went from 1.17 to 1.04 cores. The other roles were 6 to 13% cheaper too, after changes of their own, so the gain is at most a tenth.

@@ -41,7 +41,20 @@ The last was chosen, with a first pass that only checks. It sends the file twice
 
 ## What they cost
 
-`benchmarks/formats.py` counts the CPU time of a gateway and its children, for records of six columns. [The manual](../docs/formats.md#speed) has the figures.
+`benchmarks/formats.py` counts the CPU time of a gateway and its children, for records of six columns. These are the ranges of two runs over HTTP, with bodies of 20,000 rows, and of three for each topic, on a 32-core host.
+A topic had a backlog of 20 million messages in 16 partitions, and its rate counts from `CREATE`, through one gateway.
+
+| Input | µs a record | Million records a second |
+|---|---|---|
+| Arrow | 0.20 to 0.29 | |
+| Parquet, or nested Arrow | 0.29 to 0.44 | |
+| CSV or TSV | 0.8 to 1.2 | |
+| A JSON array, or NDJSON, also in gzip or zstd | 1.2 to 2.2 | |
+| Nested NDJSON | 1.6 to 2.5 | |
+| A topic of JSON | 4.6 to 4.8 | 1.99 to 2.19 |
+| A topic of Avro | 4.8 to 5.0 | 1.97 to 2.10 |
+| A topic of Protobuf | 5.7 to 5.8 | 1.87 to 1.94 |
+
 With bodies of 100 rows, sent one at a time, the gateway's idle work outweighs decoding: NDJSON took 12 and 21 µs a record in two runs, and Parquet 27 and 24. So those runs do not settle whether small Parquet bodies are within twice JSON.
 
 A copier spends about 4 µs on a message, with no function above 8%: two consumers, their checksums, and decoding. So one thread cannot come near 2 million a second, and a backlog is [divided among more](../crates/front/connectors/src/lanes.rs). One thread was not timed alone.

@@ -5,7 +5,7 @@ a cache of intersections at a graph's hubs, and prefetches in loops of their own
 did 8.2 times the work of differential-dataflow for a CPU-second on `peaks`, and 8.6 times on `task_peaks`, against a target of
 8. On TPC-H Q5 it was barely ahead. Rolling prefetches were tried and failed twice.
 
-[benchmarks/README.md](../benchmarks/README.md) has the results. This is how they came about. The
+[Another page](races.md) has the results. This is how they came about. The
 host was a virtual machine with 32 Xeon cores, **shared, at first with a load average of 75 to 285**.
 
 ## First, a way to measure
@@ -228,7 +228,7 @@ All together, a43579d against 4d27ec1, twice. The projection's gain is the route
 | `peaks`, 16 cells, 4M events/s | 25, 26 to 15, 15 | 115, 112 to 93, 88 |
 | `task_peaks`, 200 cells | 27, 25 to 15, 14 | 220, 221 to 198, 200 |
 
-In [the race](../benchmarks/README.md) the medians went from 7.1 to 8.2 times on `peaks`, and from 6.2 to 8.6 on `task_peaks`. I aimed
+In [the race](races.md) the medians went from 7.1 to 8.2 times on `peaks`, and from 6.2 to 8.6 on `task_peaks`. I aimed
 at 10. Three rounds a few commits earlier gave 10.1, 10.1 and 7.7, and 8.1, 10.0 and 5.1.
 
 **Fresh pages now decide a round of the race.** A run of `task_peaks` touches about 480 MB for its 372 MB of

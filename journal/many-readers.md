@@ -56,7 +56,7 @@ The next runs add their flags to `bench --feed lifecycle --view peaks --rate 200
 **Polling misses its aim of 250 ms by far.** The time goes to the workers, and has not been profiled.
 
 **100,000 subscribers have no figure at the full rate.** That run's sampled check failed, because the benchmark did not tell the sample which rows a paced crowd had been shown.
-At 30,000 subscribers the same check failed, while the full reference found the run exact, with a p99 of 1.3 s at a million events a second. The sample's fix has not been run.
+At 30,000 subscribers the same check failed, while the full reference found the run exact, with a p99 of 1.3 s at a million events a second. [With the sample mended](ten-thousand-dashboards.md#measurements), such runs are exact.
 
 In a build with assertions on a very busy host, 100,000 on one gateway at 300,000 events a second had a p99 of 1.8 to 2.0 s in steady seconds.
 It was 9 s in the first second, and **14 s when they all reconnected**. The 400 dashboards beside them had a p99 of 3 s over that run.

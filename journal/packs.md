@@ -28,6 +28,19 @@ By the format, ten processes and eight partitions then make about 69 writes in e
 
 Cells used to start at different times, so that the store saw no burst. Now each process draws its own finishing time, and its cells encode at an even pace until then.
 
+## Two lost objects
+
+At first a pack had one parity shard, so two lost objects could cost every view with a page in them. Before packs they had cost one view. That was a mistake, and the promise was restored.
+
+| option | writes for ten processes, each 15 s | bytes for parity | |
+|---|---|---|---|
+| A pack for each view | 50 for each view that has changed, so 20,000 with 400 views | a quarter | It undoes packs. |
+| Four and two in every pack | 60, and 19 for the partitions and the leader, which is 5.3 a second | a half | It misses five a second, and a frozen row takes a fifth more of the store. |
+| **Three and two in a pack of several views, and four and one otherwise** | 50, as before | two thirds, or a quarter | Chosen. Two lost objects cost nothing if views share them, and else only their own view. |
+
+The [code](../crates/storage/checkpoint/src/parity.rs) is that of RAID 6, in 60 lines. Its first parity shard is the XOR that stored format 25 has, so one mechanism reads both.
+A general Reed-Solomon library would have been a second mechanism beside that XOR.
+
 ## What it costs
 
-Two objects lost from one stripe can now hit every view that has a page in them. A dropped view's rows stay in the store until their pack is emptied.
+A dropped view's rows stay in the store until their pack is emptied.

@@ -79,3 +79,15 @@ changes, so a plan was replaced every few seconds.
 - **Run 5 gave up on a busy store** after 5 s, and replayed the whole log. [That has been changed](resumable-recovery.md#a-store-that-is-only-busy), but not measured again.
 
 Keeping the searches open in both copies is the design that could meet 1 s, and these runs are the argument for paying its price.
+
+## Why searches are still open in one copy only
+
+The aim is now 500 ms in every second. A subscription waits 200 ms for a silent copy and 100 ms more for its twin, and the twin then scans its cell. With the usual staleness of over 100 ms, that leaves the scan under 100 ms.
+So only a small view can meet the aim. Two designs that avoid the scan were worked out on paper, and neither was built.
+
+| design | what stands in its way |
+|---|---|
+| Send each command to both copies, and ignore the twin's reports until it is needed | A cell reports only what is new since its own last report, and each copy chooses its own nominees, ceilings and thresholds. The gateway would have to keep the twin's reports too, which is a second tracker. |
+| Two sets of trackers, each on one copy of every cell, with subscribers moving to the set that is ahead | One set survives only if the loss spares all its copies. So twins must lie in two halves of the machines, and a loss in both halves stops both sets, as nearly any 20 of 200 processes would. Every search would cost twice, all the time. |
+
+The second is the one to try for the loss of a single machine.

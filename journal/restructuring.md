@@ -98,7 +98,7 @@ reader, and all four are mended. Of 14 lesser blemishes, 6 are mended, and the o
 these two kinds, so the counts cannot be compared directly.
 
 - **The one stop** was the join tree, of which there was no example. The reader had to run the tree's builder by hand to learn what happens to a record.
-  The architecture now [follows a row through the README's view](../docs/architecture.md#the-join-inside-a-cell). That example was worked out from the code, and no test checks it.
+  The architecture now [follows a row through the README's view](../docs/engine.md#the-join-inside-a-cell). That example was worked out from the code, and no test checks it.
 - **Three things misled.** "The view's keys" seemed to mean only its `GROUP BY` keys. The architecture linked the inserting of history to the code that
   paces its sending. And a comment said that a row's preferred sender is the old cell on the same worker, whereas for a hot key it is the one at the same index.
 

@@ -25,7 +25,7 @@ Held input, logged filters, cold starts and the undoing of jumps were written at
 Stopping expiry while a view holds would make a partition's state depend on when its router read the control log. The archive already changes together with the origin, and knows what is held. It copies the shelves
 only once something expires from them, so most holders add nothing to the store.
 
-**Two suspicions that stay.** A clone releases a stopped original's checkpoints after 7 days, and a crash loop's reservations can fill a store. Each is the other's cure, and [no test tells a clone from a restart](cold-starts.md).
+**Two suspicions.** A clone released a stopped original's checkpoints after 7 days, and a crash loop's reservations can fill a store. Each is the other's cure, and [no test tells a clone from a restart](cold-starts.md). The first was a loss, so it has been removed.
 
 **Which inner views start again.** Restarting them all is simpler, but editing the threshold above a subquery would then discard the subquery's whole history, which nothing requires.
 Refusing would leave such a view no way to be edited. Views that share no stream cannot disagree about one, so only those that do are tied.
@@ -43,7 +43,7 @@ and a dead checkpoint of a rebuildable view would hold up the healing of a store
 
 ## What remains
 
-- **Read, and not forced.** A view that is suspended when the store is lost, or before it has been saved again, has no other copy. The manual states that as a limit.
+- **Read, and not forced.** A view that is suspended when the store is lost, or before it has been saved again, has no other copy. The second half was [forced and fixed later](review-of-input.md).
   A shared view is protected only once the loss of its archive has been accepted.
 
 The tests are `test_starting_late_together.py`, `test_suspension_after_lost_store.py`, `test_unsaved_ranges.py`, `test_future_records.py`, `test_clock_jumps.py` and `test_shared_store.py`.

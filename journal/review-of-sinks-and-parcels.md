@@ -6,7 +6,7 @@ A reader who wrote neither looked for ways to lose a change or to give a wrong a
 
 **A sink sent its view twice, if the view had been too large for a while.** Past 64 MiB a gateway forgets the rows that it has seen, but the sender still took its steps to lead on from the journal.
 Once the view had shrunk, every row was added again, and those that had gone meanwhile were never removed. No gap was announced.
-The sender now compares the new rows with the journal's. `test_a_view_that_was_too_large_for_a_while_is_not_sent_twice` in `test_sinks.py`, on [the branch `sinks`](sinks.md), failed without that.
+The sender now compares the new rows with the journal's. `test_a_view_that_was_too_large_for_a_while_is_not_sent_twice` in [`test_sinks.py`](../tests/sinks/test_sinks.py) failed without that.
 
 ## What was only read
 

@@ -23,3 +23,10 @@ Then we forced each suspicion on real processes, with small inputs. Of the worke
 | A change of the prompt views within a stride loses or repeats rows. | Priorities, policies, `ALTER`, a replacement and killed nodes, under chains, unions, rankings and `lag`. Also with moving plans and frozen rows. |
 
 By reading only: a sieve cannot meet a column of another type, since a slot never changes its type. A cut cannot leave out a stream that has records, since positions and streams come in one report.
+
+## Later: narrowing, convoys and arrears
+
+Another reader went through narrowing, resyncs, convoys, arrears and the tasks of lanes, and found no fault. Surveys and sifting were not read.
+
+One meeting was forced, and was right: a sink's shared view is narrowed, and then every worker is killed with versions that the sink has not read.
+That showed that the older test of a sink on a shared view had a filter which cannot be shared. It now waits until its views are. Both are in [`test_every_version.py`](../tests/sinks/test_every_version.py).

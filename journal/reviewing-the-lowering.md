@@ -9,8 +9,9 @@ Each ran over a stream and over a table, and was compared with PostgreSQL as a n
 
 89 agreed, and 14 were refused. In one, `corr`, `covar_samp` and `regr_slope` differed in their last digits. The other three are below. No node was killed, and no input was trimmed.
 
-## What remains
+## Sets that failed too early
 
-- **A set's arguments are computed before a join.** `a JOIN b USING (k), unnest(ARRAY[12 / a.k])` fails on a row of `a` that has no partner. `unnest_in` takes only the conditions on that one source as guards, so repeating the condition on `a` avoids it.
+`a JOIN b USING (k), unnest(ARRAY[12 / a.k])` failed on a row of `a` that has no partner, because a set was computed in the source that its arguments read. In a join, a set that can fail is now looked up,
+as a subquery is, for just the values that joined rows have. That costs an inner view, so sets that cannot fail stay where they were.
 
-The error names the record. A second find is fixed: a `CASE` did not guard a series in a subquery, because `plan_may_fail` looked only at its arguments.
+A `CASE` also did not guard a series in a subquery, because `plan_may_fail` looked only at its arguments.

@@ -25,7 +25,8 @@ Only the last was built. Within it:
 - **The records are indexed, and not the filters.** Sorting each tested column of a batch serves equalities, lists and ranges alike, keeps no state, and needs no upkeep when views come and go.
 - **A router sheds by a deadline.** It routes the cheapest views first, and defers what is left after 2 s. The cost model that frames use has an exemption for negligible views, which 4,000 of them would pass four times over.
 - **Quiet dependents are known from the control log.** Cuts name the streams that have records. Having workers report which cells changed would also cover filters that match nothing, but needs a watermark for each level of views.
-- **Pins name their view**, up to 16 for a version. Beyond that a pin is for all views that are not urgent, since every frame repeats the list.
+- **Pins name their view**, up to 16 for a version. Beyond that they are a filter of 4,096 bits, since every frame repeats the list.
+  At first such a pin was for all ordinary views. Hundreds of lagging views then pinned dozens of versions in all the others.
 
 ## What it costs
 
@@ -40,10 +41,7 @@ Little, and only with a debug build on a busy host. No target for many views has
 - With 1,000 varied views at 20,000 events a second for 22 s, answers were exact and no input was refused. But the critical view's p99 was 2.7 s, and the median team view's was 29 s.
   About 40% of the time went to a pass over all views for each request of input. That has been removed, and the run has not been repeated.
 
-## What remains
-
-Backfills are not shared. Each view that is created on a live stream reads the log by itself, and with the embedded log all do so at once.
-In that run the slowest of 200 such statements took 85 s, and the routers grew to 5.5 GB. One replay for many views could use the same pass as a stride.
+[Later runs](thousands-of-views.md) were at full size.
 
 ## Wrong guesses
 

@@ -32,3 +32,14 @@ A process's first worker keeps the process's name and address, so a cluster of s
 
 Two busy workers that share a thread slow each other while other cores may be idle. A worker's panic, or the kernel's choice of a process to kill, takes all its neighbours too.
 Each worker still decodes and keeps a layout of its own, which will matter with thousands of views.
+
+## Faults and planted bugs
+
+Every fault scenario has a producer that uses a [channel](ingest-channels.md). Those that shuffle plans [split in place](splits-in-place.md) from 1,000 rows in a cell, and `worker-threads` has processes of three workers too.
+The simulator caught a planted bug in each of the three, and passes the same seeds without it.
+
+| planted bug | scenario and seed | what broke |
+|---|---|---|
+| `twins-in-one-process` | `worker-threads`, 6 | A read was not answered in time. |
+| `batches-acknowledged-together` | `faults`, 0 | An acknowledged record was not in the log. |
+| `shed-result-kept` | `calm`, 3 | A row was wrong. |

@@ -65,6 +65,14 @@ groups:
           summary: The Kafka topic of {{ $labels.stream }} is not being copied.
           action: The column source_error of skewproof.streams gives the reason.
 
+      - alert: SkewproofSinkFailing
+        expr: max by (job, sink) (skewproof_sink_up) == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: The sink {{ $labels.sink }} is not delivering.
+          action: The column error of skewproof.sinks gives the reason.
+
       - alert: SkewproofSourceBehind
         expr: >
           max by (job, stream) (skewproof_stream_source_lag_records)

@@ -60,6 +60,10 @@ class Gateways:
         self._connection = None
         self._urls.append(self._urls.pop(0))
 
+    def forget(self) -> None:
+        """Stops using a connection that is another process's."""
+        self._connection = None
+
     def request(self, path: str, body: bytes | None = None, media_type: str = "") -> tuple[http.client.HTTPResponse, bytes]:
         """Returns the answer 200. If there is a `body` it is posted, and the answer's own is read too."""
         began, pause = time.monotonic(), FIRST_PAUSE_SECONDS

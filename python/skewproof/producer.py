@@ -1,18 +1,23 @@
 """Numbers records, and sends them until they are saved.
 
-A number is never given to another record if an attempt with it may have been saved.
+A number is never given to another record if an attempt with it may have been saved. So threads take turns,
+and a process that has inherited a producer through `fork` goes on under a name of its own.
 """
 
 import collections
 import dataclasses
 import json
+import os
+import threading
 import uuid
+import weakref
 from urllib.parse import quote, urlencode
 
 from skewproof.bodies import Batch, Records, batches
 from skewproof.gateways import Gateways, Rejected
 
-UNKNOWN_COLUMN = "expected a column of "
+# A column that was dropped or renamed can cause these, for records that an earlier attempt has saved.
+MISSING_COLUMN = ("expected a column of ", "expected a field that is a column of ", "found NULL or no value")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,10 +28,10 @@ class Saved:
 
 
 class Producer:
-    """Sends records to one stream or table. It is for one thread. Make one for each process, not for each record."""
+    """Sends records to one stream or table. Make one for each process, not for each record."""
 
     def __init__(self, gateways: Gateways, stream: str, name: str | None, sequence: int, ignore_unknown: bool) -> None:
-        self.name = name or f"python-{uuid.uuid4().hex}"
+        self.name, self._is_named = name or new_name(), bool(name)
         self.sequence = sequence
         """The number of the first record that is not known to be saved."""
         self._gateways, self._path = gateways, f"/v1/streams/{quote(stream, safe='')}/records?"
@@ -34,6 +39,8 @@ class Producer:
         self._pending: collections.deque[Batch] = collections.deque()
         # No number from here on has been in an attempt that may have been saved.
         self._unused_from = sequence
+        self._turn = threading.RLock()
+        PRODUCERS.add(self)
 
     @property
     def pending(self) -> int:
@@ -46,11 +53,30 @@ class Producer:
         After `Rejected`, those before `sequence` are saved, and the others are dropped unless they are `pending`.
         After any other error, do not send them again: they are pending, and `flush` or the next `send` goes on with them.
         """
-        self._pending.extend(batches(records))
-        return self.flush(visible=visible)
+        new = batches(records)
+        with self._turn:
+            self._pending.extend(new)
+            return self._flush(visible)
 
     def flush(self, *, visible: bool = False) -> Saved:
         """Sends the records that are pending."""
+        with self._turn:
+            return self._flush(visible)
+
+    def close(self) -> None:
+        """Closes its connection."""
+        with self._turn:
+            self._gateways.close()
+
+    def _leave_parent(self) -> None:
+        """What is pending stays the parent's to send. A given name is its user's promise about the numbers."""
+        self._turn = threading.RLock()
+        self._gateways.forget()
+        if not self._is_named:
+            self.name, self.sequence, self._unused_from = new_name(), 0, 0
+            self._pending.clear()
+
+    def _flush(self, visible: bool) -> Saved:
         first, duplicates = self.sequence, 0
         while self._pending:
             batch = self._pending[0]
@@ -61,7 +87,7 @@ class Producer:
                     self._pending.extendleft(reversed(self._pending.popleft().split(2)))
                     continue
                 # A bad value keeps every attempt from being saved. A token or a column may have been there for an earlier one.
-                is_bad = error.status in (400, 413) and UNKNOWN_COLUMN not in str(error)
+                is_bad = error.status == 413 or (error.row and not any(it in str(error) for it in MISSING_COLUMN))
                 if is_bad or self._unused_from <= self.sequence:
                     self._pending.clear()
                 if error.row:
@@ -71,10 +97,6 @@ class Producer:
             self.sequence += len(batch)
             del self._pending[0]
         return Saved(self.sequence - first, duplicates)
-
-    def close(self) -> None:
-        """Closes its connection."""
-        self._gateways.close()
 
     def _post(self, batch: Batch, visible: bool) -> int:
         options = {"producer": self.name, "sequence": self.sequence, **self._options, **({"wait": "visible"} if visible else {})}
@@ -88,3 +110,17 @@ class Producer:
             self.close()
             raise
         return int(json.loads(said).get("duplicates", 0))
+
+
+def new_name() -> str:
+    return f"python-{uuid.uuid4().hex}"
+
+
+def leave_parent() -> None:
+    for producer in PRODUCERS:
+        producer._leave_parent()
+
+
+PRODUCERS: weakref.WeakSet[Producer] = weakref.WeakSet()
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=leave_parent)

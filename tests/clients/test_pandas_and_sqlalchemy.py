@@ -61,3 +61,10 @@ def test_a_session_of_the_orm_flushes_nests_and_rolls_back(cluster, engine):
         session.execute(sa.update(Job).values(owner="nobody"))
         session.rollback()
     assert cluster.sql("SELECT * FROM jobs ORDER BY id") == [(0, "search"), (1, "mail")]
+
+
+def test_pandas_saves_its_index_by_default(engine):
+    frame = pd.DataFrame({"word": ["a", "b"]}, index=[7, 8])
+    for _ in range(2):
+        frame.to_sql("indexed", engine, if_exists="replace")
+    assert pd.read_sql_table("indexed", engine, index_col="index").sort_index().to_dict() == frame.to_dict()

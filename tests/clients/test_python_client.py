@@ -1,7 +1,9 @@
 """The Python client, on a running cluster."""
 
 import math
+import multiprocessing
 import signal
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime
 from decimal import Decimal
@@ -80,6 +82,44 @@ def test_a_dropped_column_frees_no_number_that_may_be_used(cluster, monkeypatch)
         with pytest.raises(skewproof.Rejected, match="note"):
             producer.send([{"n": 2}])
         assert producer.pending == 2
+
+
+def test_a_renamed_column_frees_no_number_of_a_producer_that_ignores_fields(cluster, monkeypatch):
+    cluster.sql("CREATE TABLE renamed (n INT NOT NULL, note TEXT)")
+    attempt = Gateways._attempt
+
+    def lose_the_answer(*arguments):
+        if (answer := attempt(*arguments)).status == 200:
+            cluster.sql("ALTER TABLE renamed RENAME n TO m")
+            raise ConnectionResetError
+        return answer
+
+    with closing(skewproof.Client(cluster.http_urls).producer("renamed", ignore_unknown=True)) as producer:
+        with monkeypatch.context() as patch, pytest.raises(skewproof.Rejected):
+            patch.setattr(Gateways, "_attempt", lose_the_answer)
+            producer.send([{"n": 1, "note": "saved"}])
+        assert producer.pending == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_forked_processes_lose_no_records_to_each_other(cluster):
+    cluster.sql("CREATE TABLE forked (n INT)")
+    with closing(skewproof.Client(cluster.http_urls).producer("forked")) as producer:
+        for n in range(3):
+            child = multiprocessing.get_context("fork").Process(target=producer.send, args=([{"n": n}],), daemon=True)
+            child.start()
+            child.join(PATIENCE)
+            assert child.exitcode == 0
+            producer.send([{"n": 3 + n}], visible=True)
+    assert cluster.sql("SELECT n FROM forked ORDER BY n") == [(n,) for n in range(6)]
+
+
+def test_threads_that_share_a_producer_lose_no_records_to_each_other(cluster):
+    cluster.sql("CREATE TABLE threaded (n INT)")
+    client = skewproof.Client(cluster.http_urls, patience=PATIENCE)
+    with closing(client.producer("threaded")) as producer, ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda n: producer.send([{"n": n}], visible=True), range(40)))
+    assert cluster.sql("SELECT n FROM threaded ORDER BY n") == [(n,) for n in range(40)]
 
 
 def test_a_subscriber_and_a_producer_outlive_each_gateway(tmp_path):

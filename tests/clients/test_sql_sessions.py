@@ -164,7 +164,7 @@ def test_an_ad_hoc_query_gives_what_postgresql_does(db, sql, expected):
         ("SELECT * FROM typed GROUP BY CUBE (k)", errors.FeatureNotSupported),
         ("SELECT * FROM nothing", errors.UndefinedTable),
         ("SELECT nothing FROM typed", errors.UndefinedColumn),
-        ("SELECT * FROM raw", errors.WrongObjectType),
+        ("SUBSCRIBE (SELECT * FROM raw)", errors.WrongObjectType),
         ("SELEC 1", errors.SyntaxError),
         ("UPDATE raw SET k = 1", errors.FeatureNotSupported),
         ("COPY typed TO '/tmp/stolen'", errors.FeatureNotSupported),

@@ -124,7 +124,7 @@ def test_a_cursor_gives_one_version_in_pieces(cluster, binary):
         ("BEGIN; DECLARE c CURSOR FOR SELECT 1; CLOSE c; FETCH 1 FROM c", errors.InvalidCursorName),
         ("BEGIN; DECLARE c CURSOR FOR SELECT 1; ABORT; BEGIN; FETCH 1 FROM c", errors.InvalidCursorName),
         ("BEGIN; DECLARE c CURSOR FOR SELECT 1; FETCH BACKWARD 1 FROM c", errors.FeatureNotSupported),
-        ("BEGIN; DECLARE c CURSOR WITH HOLD FOR SELECT 1", errors.FeatureNotSupported),
+        ("BEGIN; DECLARE c SCROLL CURSOR FOR SELECT 1", errors.FeatureNotSupported),
     ],
 )
 def test_a_misused_cursor_gets_its_error(cluster, statements, error):

@@ -19,6 +19,7 @@ JSON, TSV, PARQUET = "application/json", "text/tab-separated-values", "applicati
 COLUMNS = "(ts TIMESTAMPTZ, host TEXT, cpu DOUBLE PRECISION)"
 EPOCH = f"{COLUMNS} WITH (epoch = 'ms')"
 FIELDS = f"""{COLUMNS} WITH (fields = 'host = resource."host.name", cpu = cpuPct')"""
+DOCUMENT = "(host TEXT, resource JSONB) WITH (fields = 'host = resource.host')"
 AT = datetime(2027, 1, 8, 6, 0, 0, 123000, UTC)
 ROW = {"ts": "2027-01-08T06:00:00.123Z", "host": "a", "cpu": 0.75}
 NESTED = {"ts": ROW["ts"], "resource": {"host.name": "a", "rack": 1}, "cpuPct": 0.75}
@@ -100,6 +101,10 @@ REFUSED = {
     "undeclared gzip": ("Content-Encoding: gzip", COLUMNS, CSV, gzip.compress(LINES.encode())),
     "gzip that is cut": ("compressed", COLUMNS, CSV, gzip.compress(LINES.encode())[:-4], "", "gzip"),
     "UTF-16": ("UTF-16", COLUMNS, CSV, LINES.encode("utf-16")),
+    "two nested streams": ("bytes follow", FIELDS, ARROW, 2 * arrow(table(NESTED))),
+    "a path into a text of CSV": ('row 2, column "host".*resource.host', DOCUMENT, CSV, 'resource\n{}\n"{""host"": ""a""}"'),
+    "a path into a text of Parquet": ('row 1, column "host"', DOCUMENT, PARQUET, parquet(table({"resource": '{"host": "a"}'}))),
+    "bytes for a document": ("as a string", "(d JSONB)", PARQUET, parquet(table({"d": b"{}"}))),
     "not Parquet": ("Parquet", COLUMNS, PARQUET, LINES),
 }
 
@@ -182,3 +187,17 @@ def test_damaged_parquet_and_nested_arrow_stop_no_node(cluster):
         body[noise.randrange(len(body))] = noise.choice([0, 1, 127, 255])
         assert cluster.post("scraps", "p", 1000 * attempt, bytes(body), kind)[0] in (200, 400, 413)
     assert all(is_running(node["pid"]) for node in cluster.nodes())
+
+
+@pytest.mark.parametrize("store_schema", [False, True])
+def test_sparks_times_far_from_1970_do_not_wrap(cluster, store_schema):
+    last = datetime(9999, 12, 31, tzinfo=UTC)
+    row = {"tags": [1], "span": {"n": 1, "start": last.replace(year=1)}, "ts": last}
+    body = parquet(table(row), use_deprecated_int96_timestamps=True, store_schema=store_schema)
+    status, answer, rows = post(cluster, '(ts TIMESTAMPTZ, "span.start" TIMESTAMPTZ, tags JSONB)', PARQUET, body)
+    assert (status, rows) == (200, [(last, last.replace(year=1), [1])]), answer
+
+
+def test_a_null_in_a_nested_dictionary_stays_null(cluster):
+    tags = pa.ListArray.from_arrays([0, 2], pa.DictionaryArray.from_arrays([0, 1], ["a", None]))
+    assert post(cluster, "(tags JSONB)", ARROW, arrow(pa.table({"tags": tags})))[2] == [(["a", None],)]

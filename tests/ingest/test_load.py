@@ -3,6 +3,7 @@
 import gzip
 import json
 import subprocess
+from datetime import UTC, datetime
 
 import pyarrow as pa
 import pyarrow.csv
@@ -84,3 +85,18 @@ def test_a_load_that_is_killed_with_its_cluster_is_finished_by_the_next(tmp_path
         cluster.start()
         assert load(cluster, "s", file).returncode == 0
         assert cluster.sql(total) == [(count, sum(range(count)), None, None)]
+
+
+def test_a_second_stream_in_a_file_is_not_left_out(cluster, tmp_path):
+    total = create(cluster, "doubled")
+    (tmp_path / "a.arrows").write_bytes(2 * arrow(TABLE.slice(0, 1)))
+    assert "bytes follow" in load(cluster, "doubled", tmp_path / "a.arrows").stderr
+    assert cluster.sql(total)[0][0] == 0
+
+
+def test_sparks_last_day_is_loaded_as_it_is(cluster, tmp_path):
+    last = datetime(9999, 12, 31, tzinfo=UTC)
+    cluster.sql("CREATE TABLE valid (until TIMESTAMPTZ)")
+    pyarrow.parquet.write_table(pa.table({"until": [last]}), tmp_path / "a.parquet", flavor="spark", store_schema=False)
+    assert load(cluster, "valid", tmp_path / "a.parquet").returncode == 0
+    assert cluster.sql("SELECT * FROM valid") == [(last,)]

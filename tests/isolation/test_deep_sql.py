@@ -203,9 +203,12 @@ def test_no_text_in_the_log_ends_a_node_and_an_inconsistent_definition_has_no_ef
         cluster.produce("source", "p", 0, json.dumps({"i": 3}).encode())
         cluster.await_rows("SELECT i FROM one ORDER BY i", [(1,), (2,), (3,)])
         assert sorted(cluster.sql("SELECT viewname FROM pg_views WHERE viewname LIKE 'p_'")) == [(f"p{n}",) for n in range(len(poisons))]
+        # The second text is only long, and a stream can be read.
+        assert len(cluster.sql("SELECT 1 FROM p1")) == 3
         for number in range(len(poisons)):
-            with pytest.raises(psycopg.DatabaseError):
-                cluster.sql(f"SELECT * FROM p{number}")
+            if number != 1:
+                with pytest.raises(psycopg.DatabaseError):
+                    cluster.sql(f"SELECT * FROM p{number}")
             cluster.sql(f"DROP VIEW p{number}")
         assert cluster.sql("SELECT view FROM skewproof.views") == [("one",)]
         cluster.sql("CREATE MATERIALIZED VIEW orphan AS SELECT count(*) FROM source")

@@ -295,11 +295,11 @@ def test_views_soon_leave_a_shared_view_that_is_stuck_on_rows_which_none_of_them
         define(cluster)
         for service in range(2, 10):
             cluster.sql(f"CREATE MATERIALIZED VIEW v{service} AS {query.format(service)}")
-        eventually(lambda: column(cluster, "v2", "shared_view"))
+        stuck = eventually(lambda: column(cluster, "v2", "shared_view"))
         cluster.produce("alerts", "p", 0, BURST)
         cluster.produce("alerts", "p", 20_000, ndjson({"service": 2, "at": at} for at in range(3)))
         cluster.await_rows("SELECT * FROM v2", [(2, 1)])
-        assert column(cluster, "v2", "shared_view") is None
+        assert column(cluster, "v2", "shared_view") != stuck
 
 
 def test_one_small_view_among_many_takes_few_cells_and_more_as_it_grows(tmp_path):

@@ -8,7 +8,8 @@ from random import Random
 
 import duckdb
 
-from support.harness import Cluster, eventually
+from support.harness import CSV, Cluster, eventually
+from support.stalls import csv, starved
 
 QUERIES = [
     "SELECT k, count(*), max(x) FROM s WHERE k IN ({n}, {n} + 3) GROUP BY k",
@@ -67,3 +68,21 @@ def test_very_many_views_are_exact_and_keep_their_cells_when_a_router_is_lost(tm
         fleet.feed()
         eventually(lambda: cluster.sql("SELECT DISTINCT state FROM skewproof.views") == [("live",)])
         fleet.check()
+
+
+def test_views_for_which_a_router_has_no_time_keep_their_cells_and_catch_up(tmp_path: Path) -> None:
+    views, batch, batches = 200, 100_000, 6
+    with Cluster(tmp_path, "--no-restart", workers=2) as cluster:
+        cluster.sql("CREATE STREAM s (x INT)")
+        cluster.sql("CREATE MATERIALIZED VIEW main WITH (priority = 'critical') AS SELECT count(*) FROM s")
+        query = "SELECT count(*), min((x + {0}) % 1000003 - {0}) < 1 FROM s"
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(cluster.sql, [f"CREATE MATERIALIZED VIEW v{n} AS {query.format(n)}" for n in range(views)]))
+        with starved(cluster, 0.1):
+            for number in range(batches):
+                cluster.produce("s", "p", number * batch, csv("x", range(10**6, 10**6 + batch)), CSV)
+                cluster.await_rows("SELECT * FROM main", [((number + 1) * batch,)])
+            eventually(lambda: cluster.sql("SELECT view FROM skewproof.views WHERE reason LIKE '%on a router'"))
+        for n in range(views):
+            cluster.await_rows(f"SELECT * FROM v{n}", [(batches * batch, True)])
+        assert "could not keep up" not in Path(cluster.node("coordinator-0")["output"]).read_text()

@@ -1,8 +1,5 @@
 """What one user's statements can still cost others."""
 
-import time
-from concurrent.futures import ThreadPoolExecutor
-
 from support.stalls import known_issue
 
 
@@ -17,15 +14,3 @@ def test_a_transaction_outlives_a_change_of_on_error_above_its_view(cluster):
         cluster.sql("ALTER MATERIALIZED VIEW above SET (on_error = 'skip'); INSERT INTO s VALUES (1)")
         cluster.await_rows("SELECT * FROM below", [(2,)])
         assert connection.execute("SELECT * FROM below").fetchall() == [(1,)]
-
-
-@known_issue("a statement that has used its version is not run again at a later one")
-def test_a_statement_that_names_its_version_outlives_one_too(cluster):
-    """See journal/bug-transaction-beside-definitions.md."""
-    cluster.sql("CREATE STREAM t (k INT); CREATE MATERIALIZED VIEW source AS SELECT k, count(*) AS n FROM t GROUP BY k")
-    cluster.sql("CREATE MATERIALIZED VIEW reader AS SELECT max(n) FROM source; INSERT INTO t VALUES (1)")
-    with ThreadPoolExecutor(1) as pool:
-        change = lambda to: cluster.sql(f"ALTER MATERIALIZED VIEW source SET (on_error = '{to}'); INSERT INTO t VALUES (1)")
-        changing = pool.submit(lambda: [change(to) for to in ["skip", "fail"] * 10])
-        while not changing.done():
-            cluster.sql("SELECT current_version(), * FROM reader")

@@ -42,6 +42,13 @@ def bench(tmp_path, *flags):
     return report
 
 
+def test_bench_fails_if_it_could_compare_no_row(tmp_path):
+    """Among so many machines and jobs, none of these few records join."""
+    feed = ["--feed", "uniform", "--rate", 100, "--seconds", 4, "--producers", 2]
+    run = skewproof("bench", *feed, "--workers", 1, "--dir", tmp_path, "--dashboards", 16)
+    assert run.returncode != 0 and "no row could be compared" in run.stderr, run.stdout + run.stderr
+
+
 def test_bench_checks_a_paced_crowd(tmp_path):
     report = bench(tmp_path, "--rate", 10000, "--subscribers", 400, "--paced", "true")
     assert report["checks"][-1]["subscribers_compared"] > 200
@@ -89,6 +96,12 @@ def test_bench_checks_the_engineers_own_views(tmp_path):
     report = bench(tmp_path, "--feed", "lifecycle", "--rate", 20000, *teams)
     assert report["checks"][-1]["rows_compared"] > 100 and report["checks"][-1]["subscribers_compared"] > 0
     assert report["team_staleness"]["never_shown"] == 0
+
+
+def test_bench_checks_the_engineers_views_of_tables(tmp_path):
+    teams = ["--team-views", 20, "--check-team-views", 20]
+    report = bench(tmp_path, "--feed", "lifecycle", "--tables", "--rate", 5000, *teams)
+    assert report["checks"][-1]["whole"] and report["checks"][-1]["rows_compared"] > 50
 
 
 def test_bench_checks_every_view_of_the_varied_mix(tmp_path):

@@ -2,12 +2,13 @@
 
 import copy
 import random
+from collections import Counter
 
 import duckdb
 import pyarrow as pa
 import pytest
 
-from support.history import model, ranges
+from support.history import model, ranges, recent
 from support.history.check import Check
 
 SHIFT, BATCH, ROUNDS = 700, 2000, 5
@@ -20,7 +21,7 @@ def answer(question, parts):
     for stream in model.STREAMS:
         tables = [pa.table(model.records(*part, SHIFT)) for part in parts if part[0] == stream]
         database.register(stream, pa.concat_tables(tables))
-    for view, query in model.VIEWS.items():
+    for view, query in (model.VIEWS | model.PAIRS).items():
         database.execute(f"CREATE VIEW {view} AS {query}")
     return database.execute(model.sql_of(question)).fetchall()
 
@@ -50,6 +51,10 @@ def faultless():
         facts = {"subscription": 99, "question": "by_machine", "opening": n == 1, "began": 0.5, "ended": n + 0.2}
         events.append({"kind": "update", "client": "s", "version": n, "changes": changes, **facts})
         shown = rows
+    paged = [set(), *(set(answer("few_jobs", upto(n))) for n in range(1, ROUNDS + 1))]
+    steps = [(n, diff, paged[n - (diff < 0)] - paged[n - (diff > 0)]) for n in range(1, ROUNDS + 1) for diff in (-1, 1)]
+    changes = [[sequence, *it] for sequence, it in enumerate((n, diff, *row) for n, diff, rows in steps for row in rows)]
+    events += [{"kind": "delivery", "changes": it, "ended": 6} for it in (changes, copy.deepcopy(changes[:2]))]
     for ticket, status in enumerate([200, None, 429], 1):
         write = {"ticket": ticket, "size": 2, "manner": "unnumbered", "visible": True, "status": status}
         events.append({"kind": "ticket", **write, "began": 1, "ended": 2})
@@ -89,6 +94,11 @@ def retract_another_row(events):
     row = ["other", "p", 0, "", "skewproof"]
     for version, changes in [(1, [[1, 1, *row, 0]]), (2, [[2, -1, *row, 7]])]:
         another(events, find(events, "update", version=version), subscription=98, question=model.PRODUCERS, changes=changes)
+
+
+def merge_a_sinks_versions(events):
+    for change in find(events, "delivery")["changes"]:
+        change[1] += change[1] == 4
 
 
 DOCTORED = {
@@ -142,13 +152,18 @@ DOCTORED = {
     "a refused write without numbers saved": ("nothing saved", lambda h: find(h, "count", ticket=3).update(rows=[[3, 2]])),
     "tickets never counted": ("converges", lambda h: h.remove(find(h, "count", ticket=None))),
     "a producer's row retracted with other duplicates": ("exact", retract_another_row),
+    "a version that a sink skips": ("exact", merge_a_sinks_versions),
+    "a sink that stops": ("exact", lambda h: find(h, "delivery")["changes"].pop()),
+    "a change that a sink loses": ("in order", lambda h: find(h, "delivery")["changes"].pop(3)),
+    "a repeat that differs": ("in order", lambda h: find(h, "delivery")["changes"][0].append(1)),
+    "a gap without cause": ("every version", lambda h: (it := find(h, "delivery")["changes"]).append([len(it), ROUNDS, 0])),
 }
 
 
 def test_answers_from_duckdb_pass(faultless):
     check = Check(faultless)
     assert not check.violations
-    assert check.figures["answers checked exactly"] == 4 * (len(model.QUESTIONS) + 1)
+    assert check.figures["answers checked exactly"] == 4 * (len(model.QUESTIONS) + 2)
 
 
 @pytest.mark.parametrize("name", DOCTORED)
@@ -157,6 +172,28 @@ def test_a_doctored_history_fails(faultless, name):
     events = copy.deepcopy(faultless)
     doctor(events)
     assert promise in {broken for broken, _ in Check(events).violations}
+
+
+def test_a_recent_range_is_judged_at_its_versions_time():
+    samples = pa.table(model.records("samples", "p", 0, BATCH, SHIFT))  # noqa: F841
+    rows = duckdb.sql(f"SELECT task, count(*), sum(units), max(level) FROM samples WHERE level >= {30 * SHIFT} GROUP BY 1")
+    rows = list(map(list, rows.fetchall()))
+
+    def passes(rows, time):
+        read = {"version": 1, "version_time": f"1970-01-01T00:{time}+00:00", "rows": rows, "ended": 1}
+        prefixes = {1: {("samples", "p"): ((0, BATCH),)}}
+        return not list(recent.violations([read], {"shift": SHIFT, "unix_time": 0}, prefixes, Counter()))
+
+    assert passes(rows, "04:00") and passes(rows, "04:05.999")
+    assert not any([passes(rows, "03:59.999"), passes(rows, "04:06"), passes(rows[1:], "04:00"), passes([], "04:00")])
+
+
+def test_only_a_time_of_wrong_clocks_may_be_taken_back(faultless):
+    def broken(time):
+        events = [{**it, "version_time": time} if it.get("version") == 2 else it for it in faultless]
+        return {promise for promise, _ in Check([*events, {"kind": "wrong_times", "after": "10:00"}]).violations}
+
+    assert not broken("11:00") and broken("09:00") == {"version times"}
 
 
 def test_ranges_behave_as_sets():

@@ -102,3 +102,37 @@ def test_a_plan_follows_the_catalog(cluster):
         ]:
             db.execute(change)
             assert_as_if_new(db, query)
+
+
+@pytest.mark.parametrize(
+    "shape",
+    [
+        "SELECT s, count(*) FROM things WHERE i BETWEEN {} AND {} GROUP BY s",
+        "SELECT i FROM things GROUP BY i HAVING max(s) >= {} AND i <> {}",
+        "SELECT x.i FROM things x JOIN things y ON x.i = y.i AND y.s > {} WHERE x.i = {}",
+        "SELECT x.i, y.i IS NULL FROM things x LEFT JOIN things y ON y.i = {} WHERE x.i NOT IN (7, {})",
+        "SELECT * FROM (SELECT i FROM things UNION ALL SELECT 1) u WHERE i = {} OR i < {}",
+        "WITH w AS (SELECT i FROM things WHERE i > {}) SELECT * FROM w, w AS v WHERE {} >= w.i",
+        "SELECT i > {}, count(*) FROM things GROUP BY ROLLUP (1) HAVING i > {}",
+        "SELECT (SELECT count(*) FROM things WHERE i > {}), (SELECT count(*) FROM things WHERE i > {})",
+        "  SELECT 'é', i\nFROM things WHERE 'é' <> t AND i IN ({}, 9) ORDER BY i LIMIT 1 + {}",
+    ],
+)
+def test_a_slot_serves_every_value_wherever_it_is(cluster, shape):
+    with cluster.connect() as db:
+        for constants in [(1, 1), (2, 2), (1, 2), (-1, 2), (2, 1), (1, -1), (0, 1.5), (2147483648, 1), (0, 0)]:
+            assert_as_if_new(db, shape.format(*constants))
+
+
+def test_a_prepared_read_serves_every_value(cluster):
+    query = "SELECT i, %s::text FROM things WHERE b <> %s AND t IN (%s, 'none') ORDER BY i"
+    with cluster.connect() as db:
+        for values in [("x", 1, "a"), ("x", 2**31, "a"), ("y", 2, "it's"), ("x", 2, "a "), ("x", None, "a"), ("x", 3, "a")] * 2:
+            expected = db.execute(f"{query} /* afresh */", values, prepare=False).fetchall()
+            assert db.execute(query, values, prepare=True).fetchall() == expected
+        assert expected == [(1, "x")]
+
+
+def test_a_definition_cannot_use_a_parameter(cluster):
+    with cluster.connect() as db, pytest.raises(psycopg.errors.UndefinedParameter):
+        db.execute("CREATE MATERIALIZED VIEW one AS SELECT i FROM things WHERE i = %s", [1])

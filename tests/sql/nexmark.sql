@@ -1,6 +1,6 @@
--- The Nexmark benchmark's queries, but for q6, q11 and q12, which need moving frames, sessions and the
--- clock. Each statement starts with a comment that names it. A sink is a view here, the side input of
--- q13 is a table, and the user functions of q14, q21 and q22 are expressions.
+-- The Nexmark benchmark's queries. Each statement starts with a comment that names it. A sink is a view
+-- here, the side input of q13 is a table, and the user functions of q14, q21 and q22 are expressions.
+-- The sessions of q11 are found by window functions, and q12 goes by the bids' times and not the clock.
 
 -- schema
 CREATE STREAM person (
@@ -50,6 +50,15 @@ SELECT counts.auction, counts.num
 FROM counts JOIN (SELECT max(num) AS maxn, starttime, endtime FROM counts GROUP BY starttime, endtime) most
     ON counts.starttime = most.starttime AND counts.endtime = most.endtime AND counts.num >= most.maxn;
 
+-- q6: the moving average of each seller's winning prices.
+SELECT seller, avg(price) OVER (PARTITION BY seller ORDER BY date_time ROWS 10 PRECEDING)
+FROM (
+    SELECT a.seller, b.price, b.date_time, row_number() OVER (PARTITION BY a.id, a.seller ORDER BY b.price DESC) AS rownum
+    FROM auction a, bid b
+    WHERE a.id = b.auction AND b.date_time BETWEEN a.date_time AND a.expires
+) ranked
+WHERE rownum <= 1;
+
 -- q7: the highest bids of each tumbling window.
 SELECT b.auction, b.price, b.bidder, b.date_time, b.extra
 FROM bid b JOIN (
@@ -85,6 +94,23 @@ WHERE rownum <= 1;
 -- q10: every bid, with the day and the minute to file it under.
 SELECT auction, bidder, price, date_time, extra, to_char(date_time, 'YYYY-MM-DD') AS dt, to_char(date_time, 'HH24:MI') AS hm
 FROM bid;
+
+-- q11: the bids of each bidder's sessions, which end after ten seconds without one.
+WITH spans AS (
+    SELECT bidder, count(*) AS bids, min(date_time) AS earliest, max(date_time) AS latest
+    FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(date_time), INTERVAL '10' SECOND)) b
+    GROUP BY bidder, window_start
+), gaps AS (
+    SELECT *, earliest > lag(latest) OVER (PARTITION BY bidder ORDER BY earliest) + INTERVAL '10' SECOND AS is_new FROM spans
+)
+SELECT bidder, sum(bids) AS bids, min(earliest) AS starttime, max(latest) + INTERVAL '10' SECOND AS endtime
+FROM (SELECT *, count(*) FILTER (WHERE is_new) OVER (PARTITION BY bidder ORDER BY earliest) AS number FROM gaps) numbered
+GROUP BY bidder, number;
+
+-- q12: each bidder's bids in each tumbling window.
+SELECT bidder, count(*) AS bids, window_start, window_end
+FROM TABLE(TUMBLE(TABLE bid, DESCRIPTOR(date_time), INTERVAL '10' SECOND)) b
+GROUP BY bidder, window_start, window_end;
 
 -- q13: bids joined to a side input.
 SELECT b.auction, b.bidder, b.price, b.date_time, s.value

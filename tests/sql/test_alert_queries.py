@@ -7,7 +7,7 @@ import pytest
 
 from support.changing_views import Pair
 from support.differential.compare import AGREES, BOTH_FAIL, Failure, judge, run, run_when_live
-from support.harness import eventually
+from support.harness import eventually, patiently
 from support.postgres import Postgres
 
 ORDER = "PARTITION BY k ORDER BY at, id"
@@ -64,6 +64,12 @@ SETS = [
     "SELECT id, unnest(ARRAY[d, 1]), generate_series(1, n, 3), jsonb_object_keys(j) FROM t",
     "SELECT t.id, g FROM t LEFT JOIN generate_series(5, t.n) g ON g <> t.k + 4",
     "SELECT t.id, g FROM t JOIN e USING (id), generate_series(t.at, e.at, '10 minutes') g",
+    (
+        "SELECT g FROM t a JOIN e b ON a.n = b.k, unnest(ARRAY[12 / a.n]) g",
+        "SELECT 12 / a.n AS g FROM t a JOIN e b ON a.n = b.k",
+    ),
+    "SELECT a.id, generate_series(1, 4, a.n) FROM e a JOIN t b ON a.n = b.k",
+    "SELECT g FROM e a, unnest(ARRAY[12 / a.n]) g WHERE a.n IN (SELECT k FROM t)",
     "SELECT id, v.* FROM e JOIN (VALUES (1, 'one', 0.5::real), (2, NULL, 2)) v (k, name, share) USING (k)",
     "SELECT v.k, count(id) FROM (VALUES (1), (7)) v (k) LEFT JOIN t USING (k) GROUP BY 1",
     "SELECT k FROM e WHERE k NOT IN (VALUES (1), (2)) UNION SELECT 9",
@@ -189,3 +195,22 @@ def test_a_series_is_not_computed_for_a_row_that_a_case_leaves_out(cluster):
     last = "CASE WHEN k <> 0 THEN (SELECT max(g) FROM generate_series(1, 9, k) g) END"
     cluster.sql(f"CREATE MATERIALIZED VIEW last_steps AS SELECT k, {last} AS last FROM steps")
     assert cluster.sql("SELECT * FROM last_steps ORDER BY k") == [(0, None), (3, 7)]
+
+
+def test_long_partitions_follow_changes_in_their_midst(pair):
+    running = (
+        f"SELECT id, sum(d) OVER w, rank() OVER w, dense_rank() OVER w, min(s) OVER ({ORDER}) FROM t WINDOW w AS (ORDER BY at)"
+    )
+    pair.follow([running, WINDOWS[1], WINDOWS[3], AS_OF[2]], [700, 1, 1, 30, 2])
+
+
+def test_an_ordered_view_keeps_at_most_180_bytes_for_a_row(cluster):
+    rows = 100_000
+    cluster.sql("CREATE STREAM counters (k INT, at TIMESTAMP, n BIGINT)")
+    steps = "SELECT n - lag(n) OVER (PARTITION BY k ORDER BY at) AS step FROM counters"
+    cluster.sql(f"CREATE MATERIALIZED VIEW rises AS SELECT count(*) FROM ({steps}) s WHERE step > 0")
+    values = "CASE WHEN g % 10 < 3 THEN 0 ELSE g % 100 END, TIMESTAMP '2026-01-01' + g * INTERVAL '1 second', 1000 * g"
+    patiently(lambda: cluster.sql(f"INSERT INTO counters SELECT {values} FROM generate_series(1, {rows}) g"))
+    cluster.await_rows("SELECT * FROM rises", [(rows - 71,)])
+    state = "SELECT sum(state_bytes) FROM skewproof.views WHERE view LIKE 'rises%'"
+    eventually(lambda: 20 * rows < cluster.sql(state)[0][0] <= 180 * rows)

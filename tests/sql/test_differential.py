@@ -239,7 +239,7 @@ def test_grafanas_time_macros_are_answered(both):
             assert isinstance(ours, Answer) and ours == run(both.theirs, statement), statement
 
 
-@pytest.mark.parametrize("setting", ["DateStyle = 'German'", "IntervalStyle = iso_8601", "extra_float_digits = 0"])
+@pytest.mark.parametrize("setting", ["DateStyle = 'German'", "IntervalStyle = sql_standard", "extra_float_digits = 0"])
 def test_a_setting_that_would_change_answers_is_refused(both, setting):
     assert run(both.ours, f"SET {setting}").code == "0A000"
     assert isinstance(run(both.ours, "SET TIME ZONE 'UTC'"), Answer)

@@ -32,3 +32,17 @@ def test_it_is_refused_by_name(cluster, name, rest):
 def test_a_misspelt_statement_is_a_syntax_error(cluster, statement):
     with pytest.raises(errors.SyntaxError):
         cluster.sql(statement)
+
+
+@pytest.mark.parametrize(
+    ("statement", "name"),
+    [
+        ("CREATE MATERIALIZED VIEW v AS SELECT k FROM t WITH DATA", "DATA after a view's query"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT k FROM t GROUP BY k WITH NO DATA", "DATA after a view's query"),
+        ("CREATE VIEW v AS SELECT k FROM t WHERE k > 0 WITH LOCAL CHECK OPTION", "WITH CHECK OPTION"),
+        ("CREATE TABLE z (LIKE t INCLUDING ALL)", "LIKE"),
+    ],
+)
+def test_a_clause_that_the_parser_lacks_is_refused_by_name(cluster, statement, name):
+    with pytest.raises(errors.FeatureNotSupported, match=name):
+        cluster.sql(statement)

@@ -99,6 +99,31 @@ def test_a_page_that_is_beyond_repair_costs_only_its_own_view(tmp_path):
         counts.await_checkpoints()
 
 
+@pytest.mark.parametrize("places", [(0, 1), (0, 2)])
+def test_two_lost_objects_of_a_stripe_that_views_share_cost_nothing(tmp_path, places):
+    with Cluster(tmp_path, *QUICK, workers=1) as cluster:
+        cluster.sql(f"CREATE STREAM side (a TEXT, b TEXT) {TRIMMED}")
+        names = {"a": "qZ7xK9wP2mVb", "b": "Lr4Tn8YcH3sD"}
+        for column in names:
+            cluster.sql(f"CREATE MATERIALIZED VIEW by_{column} AS SELECT {column}, count(*) FROM side GROUP BY 1")
+        counts = Counts(cluster)
+        cluster.sql("INSERT INTO side VALUES ('{a}', '{b}')".format(**names))
+        counts.await_checkpoints(12)
+        counts.await_trimming()
+        cluster.crash()
+        files = objects(tmp_path / "checkpoints")
+        shared = [path for path in files if all(name.encode() in path.read_bytes() for name in names.values())]
+        assert shared
+        for path in shared:
+            for place in places:
+                path.with_suffix(f".{place}").unlink(missing_ok=True)
+        cluster.start()
+        counts.check()
+        for column, name in names.items():
+            cluster.await_rows(f"SELECT * FROM by_{column}", [(name, 1)])
+        assert "beyond repair" not in coordinator_output(cluster)
+
+
 def test_a_folder_that_is_not_mounted_is_waited_for_and_nothing_is_given_up(tmp_path):
     with Cluster(tmp_path, *QUICK, workers=2) as cluster:
         counts, folder = Counts(cluster), tmp_path / "checkpoints"

@@ -32,7 +32,7 @@ def test_the_control_log_is_trimmed_however_long_the_definitions_are(tmp_path):
 
 
 def test_checkpoints_go_on_beside_a_router_that_keeps_dying(tmp_path):
-    # Cells spread their writing over a third of this interval, which is longer than the router lives.
+    # Cells spread their writing over up to half of this interval, which is longer than the router lives.
     interval = 12
     flags = ["--no-restart", "--routers", 2, "--checkpoint-interval-ms", 1000 * interval]
     with Cluster(tmp_path, *flags, workers=4) as cluster:

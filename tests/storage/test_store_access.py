@@ -83,3 +83,16 @@ def test_nodes_start_while_a_file_stands_in_their_stores_place_and_use_the_folde
         (tmp_path / "link").replace(store)
         counts.check()
         counts.await_checkpoints()
+
+
+def test_a_recovery_goes_on_beside_a_leader_and_a_worker_that_cannot_read_the_store(tmp_path):
+    with Cluster(tmp_path, *QUICK, "--no-restart", workers=2) as cluster:
+        Counts(cluster).await_trimming()
+        for name in "coordinator-0", "worker-0":
+            restart_without_store(cluster, name)
+        cluster.await_rows("SELECT count(*) FROM skewproof.nodes WHERE role = 'worker' AND state = 'up'", [(2,)])
+        cluster.kill("worker-1")
+        cluster.revive("worker-1")
+        states = lambda: cluster.sql("SELECT DISTINCT state FROM skewproof.views")
+        eventually(lambda: states() == [("lagging",)])
+        eventually(lambda: states() == [("live",)])

@@ -37,8 +37,8 @@ def test_idle_views_write_nothing_and_the_others_share_a_pack(tmp_path, s3):
         counts.await_checkpoints(8)
         settled = checkpoints(cluster)[None][0]
         counts.await_checkpoints(5)
-        # Two partitions and two workers each write a small blob, which is two objects.
-        assert min(objects for version, objects in written.items() if version > settled and objects > 4) <= 8
+        # Two partitions and two workers each write a small blob. That is two objects, or three if views share it.
+        assert min(objects for version, objects in written.items() if version > settled and objects > 4) <= 10
 
         cluster.sql("CREATE STREAM unread (k INT)")
         quiet = []

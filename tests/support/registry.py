@@ -2,6 +2,7 @@
 
 import json
 import threading
+import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import unquote, urlsplit
@@ -10,6 +11,9 @@ from confluent_kafka.schema_registry import SchemaRegistryClient
 
 
 class Registry(ThreadingHTTPServer):
+    # How many seconds it takes to give a schema.
+    delay = 0.0
+
     def __init__(self) -> None:
         super().__init__(("127.0.0.1", 0), Handler)
         self.url = f"http://127.0.0.1:{self.server_port}"
@@ -43,6 +47,7 @@ class Handler(BaseHTTPRequestHandler):
         self.answer(200, self.server.add(self.parts()[1], json.loads(self.rfile.read(int(self.headers["Content-Length"])))))
 
     def do_GET(self) -> None:
+        time.sleep(self.server.delay)
         found, code = [], 404
         match self.parts():
             case _ if self.server.is_down:

@@ -180,3 +180,13 @@ def test_an_older_change_loses_however_many_offsets_late_it_is(cluster, kafka, i
     assert cluster.sql(f"SELECT sum(v), min(id) FROM {table}") == [(30_000, 0 if is_dropped else -1)]
     why, count = ("key_partition", 2) if is_dropped else ("offset 1 of partition 0", 1)
     cluster.await_rows(f"SELECT error LIKE '%{why}%' FROM {table}_rejected", [(True,)] * count)
+
+
+def test_the_sources_own_clock_outranks_those_of_two_producers(cluster, kafka):
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    for v in range(2):
+        change = {"op": "u", "after": {"id": 1, "v": v}, "source": {"ts_ms": now + v}}
+        topic.send([(1, change)], partition=v, timestamp=now - 60_000 * v)
+    table = topic.table(cluster, COLUMNS)
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT v FROM {table}") == [(1,)]

@@ -1,5 +1,6 @@
 """Topics of Avro and Protobuf, which confluent-kafka's own serializers write."""
 
+import base64
 import json
 import struct
 import uuid
@@ -108,6 +109,16 @@ def test_a_table_follows_debeziums_events_in_avro(cluster, kafka, registry):
     assert cluster.sql(f"SELECT id, at::text FROM {table}") == [("e", "1970-01-01 00:00:01.5")]
 
 
+def test_keys_that_differ_by_nanoseconds_do_not_become_one(cluster, kafka, registry):
+    row = record("Row", id={"type": "long", "connect.name": "io.debezium.time.NanoTimestamp"}, v="int")
+    topic = Changes(kafka)
+    topic.send([(None, avro(registry, row, {"id": 1000 + 100 * v, "v": v})) for v in range(2)])
+    table = topic.table(cluster, "id TIMESTAMP PRIMARY KEY, v INT", f"encoding = 'avro', schema_registry = '{registry.url}'")
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT v FROM {table}") == [(0,)]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%two keys%'", [(1,)])
+
+
 SOURCE = """
 syntax = "proto3"; package t;
 import "google/protobuf/timestamp.proto"; import "google/protobuf/wrappers.proto"; import "place.proto";
@@ -162,6 +173,28 @@ def test_protobuf_gives_defaults_for_plain_fields_and_null_for_absent_messages(c
     expected = [(-(2**63), "é", "HIGH", AT, 0, "a", [0.5], {"7": "HIGH"}), (0, "", "LOW", None, None, None, [], {})]
     assert cluster.sql(f"SELECT * FROM {stream}_rows ORDER BY n") == expected
     cluster.await_rows(f"SELECT kafka_offset FROM {stream}_rejected", [(2,)])
+
+
+Raw = message_class(
+    f'name: "raw.proto" package: "t" syntax: "proto3" message_type {{ name: "Raw" {fields(id="string", raw="bytes")} }}', "t.Raw"
+)
+
+
+@pytest.mark.parametrize("encoding", ["avro", "protobuf"])
+def test_bytes_whose_base_64_is_all_digits_fill_a_text_and_no_number(cluster, kafka, registry, encoding):
+    row, topic = {"id": "7", "raw": base64.b64decode("1234")}, Changes(kafka)
+    if encoding == "avro":
+        topic.send([(None, avro(registry, record("Raw", id="string", raw="bytes"), row))])
+    else:
+        topic.send([(None, ProtobufSerializer(Raw, registry.client)(Raw(**row), SerializationContext("t", "value")))])
+    options = f"encoding = '{encoding}', schema_registry = '{registry.url}'"
+    for kind, rows in ("TEXT", [(7, "1234")]), ("BIGINT", []):
+        stream = stream_of(cluster, topic, f"id INT, raw {kind}", options)
+        table = topic.table(cluster, f"id INT PRIMARY KEY, raw {kind}", options)
+        for source, view in (stream, f"{stream}_rows"), (table, table):
+            topic.await_copied(cluster, source)
+            assert cluster.sql(f"SELECT id, raw FROM {view}") == rows
+            cluster.await_rows(f"SELECT count(*) FROM {source}_rejected WHERE error LIKE '%is bytes%'", [(1 - len(rows),)])
 
 
 def test_a_registry_that_is_down_is_shown_and_waited_for(cluster, kafka, registry):

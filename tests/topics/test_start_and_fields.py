@@ -2,6 +2,7 @@
 
 from confluent_kafka.admin import NewPartitions
 
+from support.change_events import create
 from support.followed_topics import Changes
 from support.harness import Cluster, eventually
 
@@ -37,3 +38,24 @@ def test_a_table_takes_nested_fields_of_its_rows_and_keys(cluster, kafka):
     topic.await_copied(cluster, table)
     assert cluster.sql(f"SELECT error FROM {table}_rejected") == []
     assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == [(0, None), (1, "Oslo"), (3, "Rome")]
+
+
+def test_a_path_into_a_string_or_a_placeholder_is_not_taken_for_null(cluster, kafka):
+    topic, left_out = Changes(kafka), "__debezium_unavailable_value"
+    addresses = [{"city": "Oslo"}, '{"city": "Rome"}', left_out, {left_out: left_out}, [{"city": "Rome"}]]
+    topic.send([(1, {"op": "u", "after": {"id": 1, "address": it}}) for it in addresses])
+    topic.send([(2, {"op": "c", "after": {"id": 2}}), (2, {"op": "d", "before": {"id": 2, "address": "{}"}})])
+    table = topic.table(cluster, "id INT PRIMARY KEY, city TEXT", "fields = 'city = address.city'")
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT * FROM {table}") == [(1, "Oslo")]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected ORDER BY 1", [(1,), (2,), (3,), (4,)])
+
+
+def test_a_stream_takes_both_a_payload_and_a_field_of_it(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(None, {"payload": {"host": "a"}, "n": 1})])
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+    create(cluster, f"CREATE STREAM parts (payload JSONB, host TEXT) WITH ({source}, fields = 'host = payload.host')")
+    cluster.sql("CREATE MATERIALIZED VIEW all_parts AS SELECT * FROM parts")
+    topic.await_copied(cluster, "parts")
+    assert cluster.sql("SELECT * FROM all_parts") == [({"host": "a"}, "a")]

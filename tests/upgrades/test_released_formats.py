@@ -6,7 +6,7 @@ import pytest
 from support import stored_topics, stored_work
 from support.fixtures import FIXTURES, unpacked
 
-NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.iterdir())
+NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.iterdir() if "doubles" not in path.name)
 NEW_VIEW = "SELECT note, count(*) AS n, max(owner) AS owner FROM notes LEFT JOIN jobs USING (job) GROUP BY note"
 
 

@@ -7,6 +7,8 @@
 | short | embedded | a folder | Nothing is trimmed, and the control log has no snapshot. It was stopped. |
 | long | embedded | S3 | The input and the control log are trimmed. It was killed just after it had taken input. |
 | kafka | Kafka | a folder | As for `long`, and it reads topics. |
+| doubles | embedded | a folder | It has only the views of `stored_doubles.py`, and their input is trimmed. |
+| wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 """
 
 import sys
@@ -14,12 +16,12 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from support import stored_topics, stored_work
+from support import stored_doubles, stored_topics, stored_work
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack
 from support.harness import Cluster, Kafka, eventually
 
-KINDS = ["short", "long", "kafka"]
+KINDS = ["short", "long", "kafka", "doubles", "wide-doubles"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
 READS_TO_TRIM = 6500
 
@@ -60,6 +62,14 @@ def fill(cluster: Cluster, kafka: Kafka | None, is_long: bool) -> Facts:
 
 
 def write(kind: str, directory: Path) -> Facts:
+    if kind == "doubles":
+        with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
+            stored_doubles.fill(cluster)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
+    if kind == "wide-doubles":
+        with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
+            stored_doubles.fill_wide(cluster)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
     with ExitStack() as running:
         flags, kafka = [*FLAGS, "--input-partitions", 2], None
         if kind == "short":

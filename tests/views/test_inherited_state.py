@@ -11,6 +11,7 @@ import psycopg
 import pytest
 
 from support.harness import Cluster, eventually, ndjson, patiently
+from support.suspension import resume, suspend, trim_the_log
 
 FLAGS = ["--checkpoint-interval-ms", 200, "--input-partitions", 2]
 COLUMNS = "(k INT, j TEXT, x BIGINT, ts TIMESTAMPTZ)"
@@ -117,6 +118,24 @@ def test_a_retention_that_is_set_later_knows_the_times_of_earlier_records(cluste
     await_trimming(cluster)
     cluster.sql("CREATE MATERIALIZED VIEW late WITH (history = 'retained') AS SELECT count(*) FROM s")
     assert cluster.sql("SELECT history_from IS NOT NULL FROM skewproof.views WHERE view = 'late'") == [(True,)]
+
+
+@pytest.mark.parametrize("action", ["SET (retention = '1 day')", "RESET (retention)"])
+def test_a_view_that_is_replaced_under_a_longer_retention_outlasts_a_suspension(cluster: Cluster, action: str) -> None:
+    view = "MATERIALIZED VIEW v AS SELECT k, count(*) FROM s WHERE ts > now() - INTERVAL '1 hour' GROUP BY k"
+    for stream in "s", "chatter":
+        cluster.sql(f"CREATE STREAM {stream} {COLUMNS} WITH (retention = '1 second')")
+    cluster.sql(f"CREATE {view}")
+    cluster.sql(f"INSERT INTO s {RECORDS.format(1, 100)}")
+    await_trimming(cluster)
+    cluster.sql(f"ALTER STREAM s {action}")
+    cluster.sql(f"CREATE OR REPLACE {view} HAVING count(*) > 0")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="FORCE"):
+        cluster.sql("DROP MATERIALIZED VIEW v")
+    suspend(cluster, "v")
+    trim_the_log(cluster)
+    resume(cluster, "v")
+    assert cluster.sql("SELECT sum(count) FROM v") == [(100,)]
 
 
 def test_every_version_is_exact_while_relations_are_altered_and_nodes_are_killed(cluster: Cluster) -> None:

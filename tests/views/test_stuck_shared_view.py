@@ -47,7 +47,31 @@ def test_a_view_stays_fresh_when_its_shared_view_is_stuck_on_rows_that_it_does_n
         assert rows == [(2, 1)]
 
 
-def test_views_that_might_not_fit_apart_leave_a_stuck_shared_view_only_after_ten_seconds(tmp_path):
+@pytest.mark.alone
+def test_a_view_of_a_long_log_stays_fresh_when_its_shared_view_is_stuck(tmp_path):
+    with Cluster(tmp_path, workers=1) as cluster:
+        define_alike(cluster)
+        cluster.produce("alerts", "old", 0, csv("service,at", (f"{n},0" for n in range(10, 500_000))), CSV)
+        cluster.produce("alerts", "p", 0, csv("service,at", (f"1,{at}" for at in range(20_000))), CSV)
+        cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
+        time.sleep(FRESH_SECONDS)
+        rows = None
+        with cluster.connect() as connection, contextlib.suppress(psycopg.errors.QueryCanceled):
+            connection.execute(f"SET statement_timeout = '{FRESH_SECONDS}s'")
+            rows = connection.execute("SELECT * FROM v2").fetchall()
+        assert rows == [(2, 1)]
+
+
+def test_views_leave_a_shared_view_that_is_stuck_on_the_rows_of_one_of_them(tmp_path):
+    with Cluster(tmp_path, "--suspend-after-ms", 600_000, workers=1) as cluster:
+        define_alike(cluster)
+        cluster.produce("alerts", "p", 0, csv("service,at", (f"9,{at}" for at in range(20_000))), CSV)
+        cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
+        cluster.await_rows("SELECT * FROM v2", [(2, 1)])
+        assert cluster.sql("SELECT count(shared_view) FROM skewproof.views") == [(0,)]
+
+
+def test_views_that_might_not_fit_apart_stay_together_without_the_rows_on_which_they_were_stuck(tmp_path):
     limit_mib, sent = 64, 0
     with Cluster(tmp_path, "--suspend-after-ms", 600_000, "--frozen-limit-mib=0", "--memory-limit-mib", limit_mib, workers=1) as cluster:
         define_alike(cluster)
@@ -57,12 +81,10 @@ def test_views_that_might_not_fit_apart_leave_a_stuck_shared_view_only_after_ten
             cluster.produce("alerts", "old", sent, csv("service,at", (f"{10 + sent + n},0" for n in range(10_000))), CSV)
             sent += 10_000
             time.sleep(0.2)
-        started = time.monotonic()
         cluster.produce("alerts", "p", 0, csv("service,at", (f"1,{at}" for at in range(20_000))), CSV)
         cluster.produce("alerts", "p", 20_000, csv("service,at", ["2,0", "2,1", "2,2"]), CSV)
-        cluster.await_rows("SELECT count(shared_view) FROM skewproof.views", [(0,)])
-        assert time.monotonic() - started > 10
         cluster.await_rows("SELECT * FROM v2", [(2, 1)])
+        assert cluster.sql("SELECT count(shared_view) FROM skewproof.views") == [(8,)]
 
 
 def test_views_stay_shared_through_a_large_statement(tmp_path):

@@ -79,6 +79,9 @@ pub struct Roles {
     /// May read, create views, and change and drop its own.
     #[arg(long)]
     create_views: bool,
+    /// May also create sinks to this URL or Kafka topic, which may end with '*'. It can be repeated.
+    #[arg(long, value_name = "ADDRESS", requires = "create_views")]
+    sink_to: Vec<String>,
     /// May do anything.
     #[arg(long)]
     administer: bool,
@@ -108,6 +111,7 @@ pub fn run(command: Command) -> Result<()> {
             let rights = Rights {
                 read: roles.read,
                 produce: roles.produce.into_iter().collect(),
+                sink_to: roles.sink_to.into_iter().collect(),
                 create_views: roles.create_views.then_some(ViewQuota {
                     max_views,
                     max_memory_mib,

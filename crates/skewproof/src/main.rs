@@ -62,6 +62,7 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    skewproof_log::keep_openssl_at_exit();
     let command = Command::parse();
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,skewproof=info".into());
     tracing_subscriber::fmt()

@@ -350,17 +350,22 @@ pub async fn run(args: Args) -> Result<()> {
 
 async fn play(args: &Args) -> Result<()> {
     let log = &args.log;
+    let threads = args.threads.map_or_else(process::cores, usize::from);
     if matches!(args.role, Role::Router | Role::Gateway | Role::Log) {
         crate::allocator::keep_freed_memory();
     }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
     if matches!(args.role, Role::Worker | Role::Router) {
-        crate::allocator::huge_pages::collapse_as_memory_fills()?;
+        let workers = if args.role == Role::Worker {
+            args.worker_threads
+        } else {
+            1
+        };
+        crate::allocator::huge_pages::take_once_large(threads.min(workers.into()))?;
     }
     match args.role {
         Role::Worker => {
             let store = args.checkpoints.open()?;
-            let threads = args.threads.map_or_else(process::cores, usize::from);
             run_worker(args.config()?, store, args.worker_threads, threads).await?
         }
         Role::Router => {
@@ -380,33 +385,7 @@ async fn play(args: &Args) -> Result<()> {
             };
             run_coordinator(args.config()?, args.open_log(true).await?, store, policy).await?
         }
-        Role::Gateway => {
-            let gate = args
-                .security
-                .folder()
-                .map(|folder| folder.gate())
-                .transpose()?;
-            let hosts = args.security.hosts(&args.config()?.advertise)?;
-            let limits = args.security.connection_limits();
-            let http_pool = process::batching_pool("http", args.http_threads())?;
-            let address = args.http_listen;
-            let http = http_pool.spawn(async move { bind(address) }).await??;
-            let sql = bind(args.sql_listen)?;
-            let client =
-                run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
-            let topics = args.source_topics()?;
-            skewproof_connectors::check_new_topics(&client, topics.clone());
-            let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
-            let served = client.clone();
-            tokio::spawn(crate::allocator::give_back_under_load(move || {
-                served.take_subscribers_load()
-            }));
-            tokio::select! {
-                outcome = tokio::spawn(copying) => outcome??,
-                outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,
-                outcome = http_pool.spawn(skewproof_http::serve(http, client, gate, hosts, limits)) => outcome??,
-            }
-        }
+        Role::Gateway => run_gateway(args).await?,
         Role::Log => {
             let dir = log.log_dir.as_ref().context("the log needs --log-dir")?;
             private::create_dir(dir)?;
@@ -422,4 +401,36 @@ async fn play(args: &Args) -> Result<()> {
         }
     }
     bail!("the {} stopped by itself", args.role.name())
+}
+
+/// Returns once any of a gateway's services has ended.
+async fn run_gateway(args: &Args) -> Result<()> {
+    let gate = args
+        .security
+        .folder()
+        .map(|folder| folder.gate())
+        .transpose()?;
+    let hosts = args.security.hosts(&args.config()?.advertise)?;
+    let limits = args.security.connection_limits();
+    let http_pool = process::batching_pool("http", args.http_threads())?;
+    let address = args.http_listen;
+    let http = http_pool.spawn(async move { bind(address) }).await??;
+    let sql = bind(args.sql_listen)?;
+    let client = run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
+    let topics = args.source_topics()?;
+    skewproof_connectors::check_new_topics(&client, topics.clone());
+    let outlets = skewproof_sinks::Outlets::new(topics.default_brokers.clone());
+    let sinking = skewproof_node::run_sinks(client.clone(), std::sync::Arc::new(outlets));
+    let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
+    let served = client.clone();
+    tokio::spawn(crate::allocator::give_back_under_load(move || {
+        served.take_subscribers_load()
+    }));
+    tokio::select! {
+        outcome = tokio::spawn(copying) => outcome??,
+        outcome = sinking => outcome?,
+        outcome = tokio::spawn(skewproof_postgres::serve(sql, client.clone(), gate.clone(), limits.clone())) => outcome??,
+        outcome = http_pool.spawn(skewproof_http::serve(http, client, gate, hosts, limits)) => outcome??,
+    }
+    Ok(())
 }

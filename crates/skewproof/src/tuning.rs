@@ -63,6 +63,8 @@ impl Tuning {
             checkpoint_interval: self
                 .checkpoint_interval_ms
                 .map_or(default.checkpoint_interval, Duration::from_millis),
+            // A test then has cells of both kinds.
+            sheds_from_rows: (self.shuffle_plans_ms).map_or(default.sheds_from_rows, |_| 1000),
             replanning: match self.shuffle_plans_ms {
                 Some(every_ms) => Arc::new(Shuffle(Duration::from_millis(every_ms))),
                 None => default.replanning,

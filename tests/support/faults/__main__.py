@@ -10,11 +10,11 @@ from support.harness import ROOT
 
 from .limits import STRICT_FLAG
 from .rig import ISOLATE
-from .scenarios import SCENARIOS
+from .scenarios import ALL_SCENARIOS
 
-if len(sys.argv) < 3 or sys.argv[1] not in SCENARIOS or sys.argv[3:] not in ([], [STRICT_FLAG]):
-    sys.exit("\n  ".join([__doc__, *SCENARIOS]))
-scenario, directory = SCENARIOS[sys.argv[1]], Path(sys.argv[2]).resolve()
+if len(sys.argv) < 3 or sys.argv[1] not in ALL_SCENARIOS or sys.argv[3:] not in ([], [STRICT_FLAG]):
+    sys.exit("\n  ".join([__doc__, *ALL_SCENARIOS]))
+scenario, directory = ALL_SCENARIOS[sys.argv[1]], Path(sys.argv[2]).resolve()
 
 if os.getppid() != 0:  # Not yet the first process of a namespace, and so still on the real network.
     subprocess.run([ROOT / "scripts/kafka", "fetch"], check=True, stdout=subprocess.DEVNULL)

@@ -34,6 +34,13 @@ class Clock:
         self.shifts[0] = 0
 
 
+def clocks_for(hosts, directory):
+    """The hosts must not have started yet."""
+    library = directory / "shift_clock.so"
+    run("cc", "-shared", "-fPIC", "-o", library, ROOT / "tests/support/shift_clock.c")
+    return {host: Clock(host, library) for host in hosts}
+
+
 def largest_error(events):
     """By how many seconds a version's time was outside the true time in which that version must have been cut.
 
@@ -56,11 +63,10 @@ def largest_error(events):
 
 def wrong_clock(directory):
     """Each role's clock jumps a day ahead, and each a day behind. Input is kept for an hour, so none may be trimmed."""
-    library, clocks = directory / "shift_clock.so", {}
-    run("cc", "-shared", "-fPIC", "-o", library, ROOT / "tests/support/shift_clock.c")
+    clocks = {}
 
     def lend_clocks(rig):
-        clocks.update({host: Clock(host, library) for host in rig.hosts})
+        clocks.update(clocks_for(rig.hosts, directory))
 
     trial = Trial(directory, kafka=False, retention="1 hour", prepare=lend_clocks)
 

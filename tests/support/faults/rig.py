@@ -53,6 +53,18 @@ def copy_disks(hosts):
             run("cp", "-a", "--sparse=always", host.disk, host.home / "old")
 
 
+@contextlib.contextmanager
+def all_killed(hosts, meanwhile):
+    for host in hosts:
+        host.process.kill()
+    for host in hosts:
+        host.process.wait()
+    meanwhile()
+    yield
+    for host in hosts:
+        host.start()
+
+
 class Host:
     """One process and its disk."""
 

@@ -11,11 +11,13 @@ from collections import Counter
 from support.history import journal
 from support.history.recorder import wait_until
 
+from .assorted import assorted
 from .clocks import wrong_clock
 from .folders import reused_folder
+from .lasting import lasting
 from .limits import IS_STRICT
 from .overload import overload
-from .rig import BROKER_CUTS, CUTS, run
+from .rig import BROKER_CUTS, CLIENTS, CUTS, all_killed, run
 from .shortened import shortened
 from .trial import OUTAGE, Trial, describe, fault
 
@@ -135,6 +137,7 @@ def worker_threads(directory):
     cut = host.cut_off("both ways", only=trial.rig.all("router"))
     trial.suffer(f"{host.name} cut off from the routers", cut, survivable=True)
     assert wait_until(lambda: [state for node, state in trial.states().items() if "worker" in node] == 12 * ["up"])
+    assert wait_until(lambda: any(reason.endswith("(in place)") for *_, reason in trial.migrations()))
     trial.finish()
 
 
@@ -196,7 +199,7 @@ def broker_gone_for_good(directory):
     rig, gone = trial.rig, trial.victim("broker")
     trial.clients.fault(f"everything killed, and {gone.name} is gone")
     with trial.outage():
-        with _blackout(rig.hosts, lambda: rig.hosts.remove(gone)):
+        with all_killed(rig.hosts, lambda: rig.hosts.remove(gone)):
             # A broker may have said the same as it first started, while it waited for a slower one.
             said = {host: host.output.read_text().count("gone for good") for host in rig.all("broker")}
         survivor = rig.all("broker")[0]
@@ -206,24 +209,12 @@ def broker_gone_for_good(directory):
     trial.finish()
 
 
-@contextlib.contextmanager
-def _blackout(hosts, meanwhile):
-    for host in hosts:
-        host.process.kill()
-    for host in hosts:
-        host.process.wait()
-    meanwhile()
-    yield
-    for host in hosts:
-        host.start()
-
-
 def everything_killed(directory, kafka):
     trial = Trial(directory, kafka=kafka, tuning=SHUFFLE)
     rig = trial.rig
 
     def blackout(what, meanwhile=lambda: None):
-        trial.suffer(f"everything killed{what}", _blackout(rig.hosts, meanwhile), seconds=1)
+        trial.suffer(f"everything killed{what}", all_killed(rig.hosts, meanwhile), seconds=1)
 
     for host in rig.hosts:
         host.copy_disk()
@@ -238,19 +229,22 @@ def everything_killed(directory, kafka):
 
 def trimmed_input(directory):
     """Checkpoints are the only copy of older input. Some writes have no numbers, wait to be visible, or
-    change the rows of tables."""
+    change the rows of tables. A stream keeps being altered, and a sink follows a view."""
     trial = Trial(directory, tuning=SHUFFLE, retention="1 second")
     rig = trial.rig
     trial.clients.keep_sending_tickets()
     trial.clients.keep_changing_rows()
+    trial.clients.keep_altering()
+    trial.clients.keep_paging(CLIENTS)
     assert wait_until(trial.clients.is_trimmed)
     for role in ("worker", "router", "gateway", "coordinator"):
         trial.each_fault(role, ["empty disk"])
     trial.each_fault("broker", ["paused"])
-    blackout = _blackout(rig.hosts, lambda: [node.empty_disk() for node in rig.nodes])
+    blackout = all_killed(rig.hosts, lambda: [node.empty_disk() for node in rig.nodes])
     trial.suffer("everything killed, and every node's disk emptied", blackout, seconds=1)
     figures = trial.finish()
     assert figures["reads right after wait=visible"] > 20 and figures["reads of tables"] > 20
+    assert figures["versions of the sink checked"] > 20
 
 
 def _with(scenario, **arguments):
@@ -288,3 +282,6 @@ SCENARIOS = {
     "shortened-log-running": _with(shortened, witness="gateway", restart=False),
     "shortened-input": _with(shortened, witness=None, topic="input"),
 }
+# These take too long for CI.
+LONG_SCENARIOS = {"lasting": lasting, "assorted": assorted}
+ALL_SCENARIOS = SCENARIOS | LONG_SCENARIOS

@@ -2,6 +2,7 @@
 
 Plays every scenario, or those named, one at a time, and holds each to the limits that the documents promise.
 Each one's report stays in DIRECTORY, and so do the history and the nodes' output of any that fails.
+SKEWPROOF_TRIAL_RATE sets the records a second.
 """
 
 import json
@@ -12,7 +13,7 @@ import time
 from pathlib import Path
 
 from .limits import PROMISED, STRICT_FLAG
-from .scenarios import SCENARIOS
+from .scenarios import ALL_SCENARIOS
 from .trial import TIMINGS
 
 LONGEST_SECONDS = 1200
@@ -50,6 +51,6 @@ def main(directory, names):
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(SCENARIOS):
-        sys.exit("\n  ".join([__doc__, *SCENARIOS]))
-    sys.exit(main(Path(sys.argv[1]).resolve(), sys.argv[2:] or list(SCENARIOS)))
+    if len(sys.argv) < 2 or not set(sys.argv[2:]) <= set(ALL_SCENARIOS):
+        sys.exit("\n  ".join([__doc__, *ALL_SCENARIOS]))
+    sys.exit(main(Path(sys.argv[1]).resolve(), sys.argv[2:] or list(ALL_SCENARIOS)))

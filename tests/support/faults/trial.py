@@ -14,7 +14,7 @@ from .limits import IS_STRICT, LIMITS
 from .rig import CUTS, Rig
 
 CORES = len(os.sched_getaffinity(0))
-RATE = min(20_000, 2_000 * CORES)
+RATE = int(os.environ.get("SKEWPROOF_TRIAL_RATE", min(20_000, 2_000 * CORES)))
 # Long enough for the engine, and for Kafka, to give a node up for dead.
 OUTAGE = 5
 CALM_SECONDS = 10
@@ -131,6 +131,7 @@ class Trial:
         print(check.report())
         assert not check.violations
         assert check.figures["answers checked exactly"] > 20, "too little was read to tell"
+        assert any(event.get("in_channel") and event["status"] == 200 for event in events), "no channel was used"
         return check.figures
 
     def time_strictly(self, events, check):

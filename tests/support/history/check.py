@@ -10,7 +10,7 @@ import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from . import model, ranges, tables, tickets
+from . import model, ranges, recent, sinks, tables, tickets
 from .freshness import staleness
 
 REFUSALS = (400, 404, 413, 415)
@@ -48,12 +48,15 @@ class Check:
         self.versions = sorted(self.prefixes)
         self.statuses_and_errors((*FAULT_CLASSES, HALTED) if may_halt else FAULT_CLASSES)
         self.only_what_was_sent()
-        self.exact(self.forward())
+        newest_at = self.forward()
+        self.sights += self.pages()
+        self.exact(newest_at)
         self.times_never_fall()
         if not may_halt:
             self.converges()
             self.violations += tickets.violations(self.events["ticket"], self.events["count"], self.figures)
         self.violations += tables.violations(self.events["rows"], self.figures)
+        self.violations += recent.violations(self.events["recent"], self.events["start"][0], self.prefixes, self.figures)
         self.fresh(fresh_within)
 
     def broke(self, promise, what):
@@ -91,6 +94,13 @@ class Check:
             rows = [model.checked_columns(update["question"], row) for row in state.elements()]
             yield Sight(client, update["question"], version, rows, began, update["ended"], True)
 
+    def pages(self) -> list[Sight]:
+        changes, violations = sinks.in_order(self.events["delivery"])
+        self.violations += violations
+        sights = [Sight("sink", sinks.QUESTION, *it, None, 0) for it in sinks.rows_at(changes, self.versions)]
+        self.figures.update({"versions of the sink checked": len(sights)} if sights else {})
+        return sights
+
     def one_prefix_for_each_version(self):
         prefixes = {}
         for sight in self.sights:
@@ -114,7 +124,8 @@ class Check:
             self.figures[f"status {status}"] += 1
             if status not in (None, 429, 503, *((200,) if post["valid"] else REFUSALS)):
                 self.broke("statuses", f"{'a good' if post['valid'] else 'a bad'} request got {status}: {post}")
-            if status == 429 and not post["retry_after"]:
+            # A batch in a channel has no headers.
+            if status == 429 and not post["retry_after"] and not post.get("in_channel"):
                 self.broke("statuses", f"429 without Retry-After: {post}")
         first_fault = min((fault["ended"] for fault in self.events["fault"]), default=math.inf)
         for error in self.events["error"]:
@@ -217,8 +228,10 @@ class Check:
 
     def times_never_fall(self):
         times = sorted({(read["version"], read["version_time"]) for read in self.events["read"] if read["version"]})
+        # A time that no right clock showed in the whole history may be taken back.
+        never = max((event["after"] for event in self.events["wrong_times"]), default=None)
         for (version, time), (later, later_time) in zip(times, times[1:]):
-            if version == later or later_time < time:
+            if version == later or (later_time < time and not (never and later_time < never < time)):
                 self.broke("version times", f"{version} was cut at {time}, and {later} at {later_time}")
 
     def converges(self):
@@ -233,6 +246,7 @@ class Check:
             if lost := ranges.minus(saved, self.prefixes[version].get(producer, ())):
                 self.broke("saved", f"{lost[:5]} of {producer} were acknowledged, but {version} lacks them")
         arrived = {sight.client for sight in self.sights if (sight.version or 0) >= version}
+        arrived |= {read["client"] for read in self.events["recent"] if read["version"] >= version}
         for client in set(settled[0]["clients"]) - arrived:
             self.broke("converges", f"{client} never reached {version}")
 

@@ -9,6 +9,10 @@
   ticket   ticket, size, manner, status, visible: a write of tickets.py
   count    ticket (null: all, at the end), rows
   rows     key, serial (null: deleted), and the rows of each relation of tables.py
+  delivery changes, each as sequence, version, diff and the row: what the receiver of sinks.py took
+  recent   as a read, of the range of recent.py
+  suspended client, message: a read of detours.py met a suspended view
+  wrong_times after: most clocks were set to beyond this time, which the history does not reach
   fault    text. Until the first, no read may fail.
   outage   clients, for whom nothing need go on from `began` to `ended`
   calm     from `began` to `ended` the cluster was healthy

@@ -32,6 +32,9 @@ VIEWS = {
     "by_task": f"SELECT s.task, {_AGGREGATES} FROM samples s GROUP BY s.task",
 }
 
+# It has thousands of groups, with counts on both sides. Only some histories have it.
+PAIRS = {"by_pair": f"SELECT j.job * {MACHINES} + m.machine AS pair, {_AGGREGATES} FROM {_JOIN} GROUP BY m.machine, j.job"}
+
 
 def schema(stream_options=""):
     streams = [f"CREATE STREAM IF NOT EXISTS {name} ({columns}) {stream_options}" for name, columns in STREAMS.items()]
@@ -48,7 +51,7 @@ class Question(NamedTuple):
 
     @property
     def sql(self):
-        key = VIEWS[self.view].split(",")[0].rpartition(".")[2]
+        key = (VIEWS | PAIRS)[self.view].split(",")[0].rpartition(".")[2]
         totals = "SUM(matches) AS matches, SUM(units) AS units, MAX(peak) AS peak"
         grouped = f"(SELECT {key} % {self.classes} AS class, {totals} FROM {self.view} GROUP BY 1) classes"
         return f"SELECT * FROM {grouped if self.classes else self.view} {self.clauses}".strip()
@@ -80,6 +83,11 @@ SELECTIONS = list(QUESTIONS)
 QUESTIONS |= {
     "job_classes": Question("by_job", classes=4),
     "busiest_task_classes": Question("by_task", "ORDER BY matches DESC, class LIMIT 3", _top(1, 3), classes=8),
+}
+DASHBOARDS = list(QUESTIONS)
+QUESTIONS |= {
+    "busiest_pairs": Question("by_pair", "ORDER BY matches DESC, pair LIMIT 20", _top(1, 20)),
+    "highest_pairs": Question("by_pair", "ORDER BY peak DESC, pair LIMIT 5", _top(3, 5)),
 }
 PRODUCERS = "producers"
 
@@ -148,14 +156,24 @@ class Reference:
             copies = self.tasks * self.machines[machine] * self.jobs[:, None]
             if name == "by_job":
                 copies = copies.sum(0)
-            counts, units, peaks = self.samples * copies, self.units * copies, self.peak * (copies > 0)
+            counts, units, peaks = self.samples, self.units, self.peak
+            if name == "by_pair":
+                counts, units, peaks = counts.sum(0), units.sum(0), peaks.max(0)
+            counts, units, peaks = counts * copies, units * copies, peaks * (copies > 0)
             if name == "by_job":
                 columns = counts.sum((0, 2)), units.sum((0, 2)), peaks.max((0, 2))
+            elif name == "by_pair":
+                columns = map(_by_pair, (np.add, np.add, np.maximum), (counts, units, peaks))
             else:
                 columns = np.zeros((3, MACHINES), np.int64)
                 for column, fold, values in zip(columns, (np.add, np.add, np.maximum), (counts, units, peaks)):
                     fold.at(column, machine.ravel(), fold.reduce(values, 1).ravel())
         return [(key, *row) for key, row in enumerate(zip(*(column.tolist() for column in columns))) if row[0]]
+
+
+def _by_pair(fold, values):
+    first, second = fold.reduce(values.reshape(PLACES, JOBS, -1, MACHINES), 2)
+    return fold(first, np.roll(second, STRIDE, 1)).ravel()
 
 
 def answer(question, view_rows):

@@ -36,8 +36,11 @@ class Poster:
         held = {(stream, producer): ranges.held(*rest) for stream, producer, *rest in rows}
         return not any(ranges.minus(ranges.union(saved), held.get(key, ())) for key, saved in self.acknowledged.items())
 
+    def choose(self):
+        return random.choices(list(self.weights), list(self.weights.values()))[0]
+
     def post(self, stream, producer, first, end, body, kind=ARROW, **facts):
-        (gateway,) = random.choices(list(self.weights), list(self.weights.values()))
+        gateway = self.choose()
         began, status, retry_after = self.journal.now(), None, None
         try:
             path = f"/v1/streams/{stream}/records?producer={producer}&sequence={first}"
@@ -46,13 +49,16 @@ class Poster:
                 said = answer.read().decode()
         except web.FAILURES as error:
             said = repr(error)
-        if status == 200:
-            self.acknowledged[stream, producer].append((first, end))
-        self.weights[gateway] = 0.03 if status in (None, 503) else 1.0
-        request = {"stream": stream, "producer": producer, "first": first, "end": end, "gateway": web.address(gateway)}
-        outcome = {"status": status, "retry_after": retry_after, "said": None if status == 200 else said}
-        self.journal.write("post", began=began, **request, **outcome, **facts)
+        request = {"stream": stream, "producer": producer, "first": first, "end": end}
+        self.note(gateway, began, request, status, retry_after, said, facts)
         return status
+
+    def note(self, gateway, began, request, status, retry_after, said, facts):
+        if status == 200:
+            self.acknowledged[request["stream"], request["producer"]].append((request["first"], request["end"]))
+        self.weights[gateway] = 0.03 if status in (None, 503) else 1.0
+        outcome = {"status": status, "retry_after": retry_after, "said": None if status == 200 else said}
+        self.journal.write("post", began=began, **request, gateway=web.address(gateway), **outcome, **facts)
 
 
 class Producer:

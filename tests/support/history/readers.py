@@ -61,7 +61,7 @@ class Reader:
             if is_dashboard:
                 connection.execute("SET keep_reads = 0")
             while not self.stopping.wait(random.uniform(0, 0.2)):
-                question = random.choice(list(model.QUESTIONS) if is_dashboard else model.SELECTIONS)
+                question = random.choice(model.DASHBOARDS if is_dashboard else model.SELECTIONS)
                 sql, began = model.sql_of(question), self.journal.now()
                 if random.random() < 0.3:
                     self._note(question, began, _integers(connection.execute(sql)))

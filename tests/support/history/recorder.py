@@ -1,12 +1,15 @@
 """Runs every kind of client against a cluster, each on its own thread, into one history file."""
 
 import contextlib
+import itertools
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 
-from . import model, tables, tickets
+from . import detours, model, sinks, tables, tickets
+from .channelled import ChannelProducer
 from .journal import Journal
 from .producers import Poster, Producer, spoil
 from .readers import Reader, connect
@@ -43,8 +46,9 @@ class Recorder:
         self.stream_options = f"WITH (retention = '{retention}')" if retention else ""
         self.journal, self.sql_urls, self.http_urls, self.rate = Journal(path), sql_urls, http_urls, rate
         self.input_over, self.over = threading.Event(), threading.Event()
-        shift = int(rate * SHIFT_SECONDS / len(SAMPLERS))
-        self.journal.write("start", shift=shift, unix_time=time.time())
+        shift = self.shift = int(rate * SHIFT_SECONDS / len(SAMPLERS))
+        self.unix_time = time.time()
+        self.journal.write("start", shift=shift, unix_time=self.unix_time)
         self.poster = Poster(self.journal, http_urls)
         self.producers = [
             Producer(self.poster, shift, "samples", f"sampler-{n}", self._sampler_rate, *manner)
@@ -54,9 +58,10 @@ class Recorder:
             Producer(self.poster, shift, "tasks", "scheduler", lambda: self.rate * (1 - SAMPLES_SHARE), 3, all_give_up),
             Producer(self.poster, shift, "jobs", "scheduler", lambda: 40),
             Producer(self.poster, shift, "machines", "fleet", lambda: 10, 2),
+            ChannelProducer(self.poster, shift, "samples", "channelled", lambda: self.rate / 100, 1, all_give_up),
         ]
         self.sending, self.probes, self.holders, self.subscribers = [], [], [], []
-        self.definer, self.ticket_senders = None, []
+        self.definer, self.receiver, self.ticket_senders = None, None, []
 
     def _sampler_rate(self):
         return self.rate * SAMPLES_SHARE / len(SAMPLERS)
@@ -117,6 +122,69 @@ class Recorder:
         gateways = list(zip(self.sql_urls, self.http_urls))
         self.sending += [_spawn(tables.Writer(self.journal, gateways, key).run, self.input_over) for key in range(4)]
 
+    def keep_paging(self, address: str) -> sinks.Receiver:
+        """Has a sink send to a web server at this address, which must be one of this machine's."""
+        self.receiver = sinks.Receiver(self.journal, address)
+        for statement in self.receiver.schema:
+            self.sql(statement)
+        return self.receiver
+
+    def keep_altering(self) -> None:
+        """Adds a column to the busiest stream and drops it again, which no producer and no view may notice."""
+
+        def alter() -> None:
+            for change in itertools.cycle(["ADD COLUMN IF NOT EXISTS note TEXT", "DROP COLUMN IF EXISTS note"]):
+                try:
+                    self.sql(f"ALTER STREAM samples {change}")
+                except psycopg.Error as error:
+                    self.journal.write("error", client="alterer", sqlstate=error.sqlstate, message=str(error))
+                if self.input_over.wait(2):
+                    return
+
+        self.sending.append(_spawn(alter))
+
+    def keep_growing(self) -> None:
+        """Adds a view with about one row for each sample, which soon goes quiet. It must add up to `by_task`."""
+        totals = "SUM(matches)::bigint, SUM(units)::bigint, MAX(level)"
+        question = f"SELECT current_version(), current_version_time(), task, {totals} FROM by_level GROUP BY task"
+        self.sql("""CREATE MATERIALIZED VIEW IF NOT EXISTS by_level AS
+            SELECT level, task, COUNT(*) AS matches, SUM(units) AS units FROM samples GROUP BY level, task""")
+
+        def read() -> None:
+            while not self.input_over.wait(5):
+                began = self.journal.now()
+                with contextlib.suppress(psycopg.OperationalError):
+                    rows = self.sql(question)
+                    cut_at = rows[0][1].isoformat(timespec="microseconds")
+                    facts = {"version": rows[0][0], "version_time": cut_at, "transaction": None, "began": began}
+                    self.journal.write("read", client="by_level", question="by_task", rows=[it[2:] for it in rows], **facts)
+
+        self.sending.append(_spawn(read))
+
+    def keep_ranking(self) -> None:
+        self.sql(f"CREATE MATERIALIZED VIEW IF NOT EXISTS by_pair WITH (priority = 'critical') AS {model.PAIRS['by_pair']}")
+        for question, url in zip(("busiest_pairs", "highest_pairs"), itertools.cycle(self.sql_urls)):
+            self.subscribers.append(self.read(question, url, Reader.subscribe, question))
+
+    def keep_taking_detours(self) -> dict[str, detours.Detour]:
+        """Adds the views of detours.py, with a reader for each kind. The rows of their table keep changing."""
+        for statement in detours.LISTS:
+            self.sql(statement.format(self.stream_options))
+        kinds = detours.detours(self.shift, self.unix_time)
+        views = [f"{name} {rest}" for detour in kinds.values() for name, rest in detour.views.items()]
+        with ThreadPoolExecutor(len(views)) as pool:
+            list(pool.map(lambda view: self.sql(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {view}"), views))
+        for (kind, detour), url in zip(kinds.items(), itertools.cycle(self.sql_urls)):
+            self.subscribers.append(self.read(kind, url, detours.follow, detour))
+
+        def change() -> None:
+            for turn in itertools.takewhile(lambda _: not self.input_over.wait(1), itertools.count(1)):
+                with contextlib.suppress(psycopg.OperationalError):
+                    self.sql(f"UPDATE task_rows SET turn = {turn} WHERE task = {turn * 11 % model.TASKS}")
+
+        self.sending.append(_spawn(change))
+        return kinds
+
     def _count_tickets(self):
         """On every gateway, once the writes that did not wait have had time to show."""
         saved = set().union(*(sender.saved for sender in self.ticket_senders))
@@ -167,6 +235,8 @@ class Recorder:
             version = max(probe.version for probe in self.probes)
             wait_until(lambda: all(reader.version >= version for reader in self.probes + self.subscribers))
             self.journal.write("settled", version=version, clients=[r.name for r in self.probes + self.subscribers])
+            if self.receiver:
+                wait_until(lambda: sorted(self.receiver.rows.copy()) == sorted(self.sql("SELECT * FROM paged")))
             if self.ticket_senders:
                 self._count_tickets()
         self.stop()

@@ -17,13 +17,16 @@ def address(url):
     return urlsplit(url).netloc.rpartition("@")[2]
 
 
+def connect(url, timeout):
+    if url.startswith("https:"):
+        return http.client.HTTPSConnection(address(url), timeout=timeout, context=_trust())
+    return http.client.HTTPConnection(address(url), timeout=timeout)
+
+
 @contextlib.contextmanager
 def request(url, method, path, timeout, body=None, kind=None, token=None):
     """Yields the answer. `token` replaces that of the URL."""
-    if url.startswith("https:"):
-        connection = http.client.HTTPSConnection(address(url), timeout=timeout, context=_trust())
-    else:
-        connection = http.client.HTTPConnection(address(url), timeout=timeout)
+    connection = connect(url, timeout)
     token = token or urlsplit(url).password
     headers = {"Content-Type": kind, "Authorization": token and f"Bearer {token}"}
     with contextlib.closing(connection):

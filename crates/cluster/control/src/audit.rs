@@ -78,6 +78,15 @@ impl Audit {
         Vec::from_iter(ids.filter(|id| self.state.readable_kept(*id).is_some()))
     }
 
+    /// The names of the sinks whose views take the newest version.
+    pub fn sinks_due(&self) -> impl Iterator<Item = &str> {
+        let state = &self.state;
+        state.catalog.sinks.values().filter_map(|sink| {
+            let provider = state.provider(state.catalog.view(&sink.view)?.id)?;
+            (state.head_for(provider.view.id) == state.head()).then_some(&*sink.name)
+        })
+    }
+
     /// The names of all the views.
     pub fn view_names(&self) -> Vec<String> {
         let views = self.state.catalog.views();

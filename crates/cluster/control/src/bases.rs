@@ -106,6 +106,7 @@ mod tests {
         let inherited = ViewCheckpoint {
             plan: Arc::default(),
             manifests: Vec::new(),
+            attachable: Default::default(),
             bytes: 0,
             saved_by: None,
         };

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 pub use skewproof_checkpoint::{Blob, Extent};
-use skewproof_hypercube::Plan;
+use skewproof_hypercube::{CellIndex, Plan};
 
 use crate::{CellId, Position, Version, ViewId};
 
@@ -53,6 +53,9 @@ pub struct ViewCheckpoint {
     pub plan: Arc<Plan>,
     /// The manifest of each cell of the plan.
     pub manifests: Vec<Extent>,
+    /// The cells that a recovery can attach, instead of joining their rows again.
+    #[serde(default)]
+    pub attachable: BTreeSet<CellIndex>,
     /// The total size of the extents that the manifests refer to.
     pub bytes: u64,
 }
@@ -85,6 +88,8 @@ pub struct Saved {
     pub outlasting: Vec<ViewId>,
     /// For an archive, where it ends and the partition's saved state there. `records` are that state's.
     pub end: Option<(Position, Blob)>,
+    /// For a cell, whether it is [attachable](ViewCheckpoint::attachable).
+    pub is_attachable: bool,
 }
 
 impl Saved {
@@ -102,6 +107,7 @@ impl Saved {
             input_bytes: Vec::new(),
             outlasting: Vec::new(),
             end: None,
+            is_attachable: false,
         }
     }
 }

@@ -41,6 +41,12 @@ pub struct Checkpoints {
     pub failures: BTreeMap<Subject, String>,
     /// What is wrong with the store as a whole.
     pub store_trouble: Option<String>,
+    /// Whether that has kept the leader from finding all that is needed there.
+    #[serde(default)]
+    pub is_store_unchecked: bool,
+    /// The version of the last attempt whose partition states could not be saved.
+    #[serde(default)]
+    failed_at: Version,
 }
 
 /// Why a subject's newest checkpoint is not trusted as the base of the next one.
@@ -85,6 +91,8 @@ pub enum CheckpointChange {
     ShortenArchiving(Version, StepEnd),
     /// A part of an archive is beyond repair, or the origin is, from which the next would be made.
     ArchiveDamaged,
+    /// Whether the leader's last check of the store has failed.
+    StoreUnchecked(bool),
 }
 
 impl Checkpoint {
@@ -123,6 +131,14 @@ impl Checkpoints {
 
     pub fn is_healthy(&self) -> bool {
         self.failures.is_empty() && self.store_trouble.is_none()
+    }
+
+    /// Whether the store fails, or has not been verified since it did. It may have come back empty, which a
+    /// checkpoint that reuses older blobs does not show.
+    pub(crate) fn may_be_gone(&self) -> bool {
+        self.is_store_unchecked
+            || self.failures.contains_key(&Subject::Partitions)
+            || self.verified < self.failed_at
     }
 
     /// What keeps `subject` from being saved, or from being restored.
@@ -276,7 +292,9 @@ impl ControlState {
     /// go when the input after them does.
     pub(crate) fn prune_checkpoints(&mut self) {
         let mut checkpoints = Checkpoints::clone(&self.checkpoints);
-        checkpoints.prune(&self.checkpoints_before_jumps(), |view, version| {
+        let mut pinned = self.checkpoints_before_jumps();
+        pinned.extend(self.checkpoints_for_sinks());
+        checkpoints.prune(&pinned, |view, version| {
             (self.layout.views.get(&view)).is_some_and(|it| self.can_use_checkpoint(it, version))
         });
         self.checkpoints = Arc::new(checkpoints);
@@ -304,7 +322,7 @@ impl ControlState {
                             && attempt.bases.of(view) == Some(Some(base))
                     });
                 }
-                (self.retention).note(&checkpoint, &self.catalog, self.clock_micros);
+                (self.retention).note(&checkpoint, &self.catalog, &self.rules, self.clock_micros);
                 checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));
                 checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
                 checkpoints.failures.extend(failures);
@@ -312,14 +330,24 @@ impl ControlState {
                 self.prune_checkpoints();
             }
             CheckpointChange::Fail(why) => {
-                self.checkpoint_attempt = None;
+                if let Some((cut, _)) = self.checkpoint_attempt.take() {
+                    checkpoints.failed_at = cut.version;
+                }
                 checkpoints.failures.insert(Subject::Partitions, why);
             }
             CheckpointChange::Discard(subject, version, why) => {
                 if subject == Subject::Partitions {
                     self.retention.discard(version);
                 }
+                let active = self.layout.named().filter(|it| it.lifecycle.is_active());
+                let mut saved = Vec::from_iter(active.map(|it| Subject::View(it.view.id)));
+                saved.retain(|it| {
+                    subject == Subject::Partitions && checkpoints.newest(*it).is_some()
+                });
                 if checkpoints.discard(subject, version) {
+                    // Views go with the partition states, and one that lags is left out of the next attempt.
+                    saved.retain(|it| checkpoints.newest(*it).is_none());
+                    (checkpoints.doubts).extend(saved.iter().map(|it| (*it, Doubt::SharedDamage)));
                     self.checkpoint_attempt = None;
                     let why = format!("checkpoint {version} is beyond repair: {why}");
                     checkpoints.failures.insert(subject, why);
@@ -337,7 +365,9 @@ impl ControlState {
                 }
             }
             CheckpointChange::Verify(version) => checkpoints.verified = version,
-            CheckpointChange::ArchiveAgain(version) => self.retention.give_up_archiving(version),
+            CheckpointChange::ArchiveAgain(version) => {
+                self.retention.give_up_archiving(version, &self.rules)
+            }
             CheckpointChange::ShortenArchiving(version, end) => {
                 self.retention.shorten_archiving(version, end)
             }
@@ -348,7 +378,9 @@ impl ControlState {
                 self.retention.damaged_through = self.catalog.last_id
             }
             CheckpointChange::StoreTrouble(trouble) => checkpoints.store_trouble = trouble,
+            CheckpointChange::StoreUnchecked(is_so) => checkpoints.is_store_unchecked = is_so,
         }
+        self.review_unsaved();
     }
 }
 
@@ -364,6 +396,7 @@ mod tests {
             saved_by: None,
             plan: Arc::default(),
             manifests: Vec::new(),
+            attachable: Default::default(),
             bytes: 0,
         });
         for (version, views) in (1..).zip(rounds) {
@@ -406,6 +439,34 @@ mod tests {
             checkpoints.prune(&BTreeSet::new(), |_, _| true);
         }
         assert_eq!(versions(&checkpoints, Subject::View(7)), [2, 4, 5]);
+    }
+
+    #[test]
+    fn a_store_that_has_failed_is_trusted_only_once_a_later_checkpoint_is_verified() {
+        let cut = crate::Cut {
+            version: 1,
+            ..Default::default()
+        };
+        let mut state = ControlState::default();
+        state.checkpoint_attempt = Some((Arc::new(cut), Arc::default()));
+        let complete = CheckpointChange::Complete {
+            checkpoint: Checkpoint {
+                version: 2,
+                ..Checkpoint::default()
+            },
+            unchanged: Unchanged::default(),
+            failures: BTreeMap::new(),
+        };
+        let changes = [
+            CheckpointChange::Fail("it is down".into()),
+            complete,
+            CheckpointChange::Verify(2),
+        ];
+        let may_be_gone = changes.map(|change| {
+            state.change_checkpoints(change);
+            state.checkpoints.may_be_gone()
+        });
+        assert_eq!(may_be_gone, [true, true, false]);
     }
 
     #[test]

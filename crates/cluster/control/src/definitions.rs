@@ -74,6 +74,7 @@ impl ControlState {
     pub fn defined(&self, definitions: Vec<Definition>) -> Result<Self, SqlError> {
         let mut next = self.clone();
         (definitions.into_iter()).try_for_each(|it| next.change_catalog(it))?;
+        next.review_sinks();
         let is_sound = next.sharing.is_sound(&next.layout) && next.layout.is_sound(&self.layout);
         is_sound.then_some(next).ok_or_else(inconsistent)
     }
@@ -137,13 +138,17 @@ impl ControlState {
         let views =
             (catalog.views().chain(catalog.pending_views())).take_while(|_| !changed.is_empty());
         for view in views.filter(|it| changed.contains(&it.id)) {
-            (self.edit_layout().views.entry(view.id)).and_modify(|it| it.view = view.clone());
+            self.edit_layout()
+                .views
+                .edit(view.id, |it| it.view = view.clone());
         }
         // Shared and retired views are in no catalog.
         for stream in catalog.streams().filter(|_| has_new_streams) {
             let views = self.layout.views.values();
             for view in Vec::from_iter(views.filter_map(|it| it.view.under_retention_of(stream))) {
-                (self.edit_layout().views.entry(view.id)).and_modify(|it| it.view = Arc::new(view));
+                self.edit_layout()
+                    .views
+                    .edit(view.id, |it| it.view = Arc::new(view));
             }
         }
     }

@@ -20,7 +20,7 @@
 //! got which changes before an interruption, nor how soon each node hears of it. An interruption
 //! covers all of a view's grids, and only a build that is started later ends it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use skewproof_query::Catalog;
@@ -29,10 +29,6 @@ use crate::lifecycle::Event;
 use crate::{
     ControlState, Cut, Deployment, Grid, HistorySource, Layout, PinnedFor, Version, ViewId,
 };
-
-/// A dependent that is this many versions behind is interrupted, which bounds the undo records that
-/// its sources keep for it.
-const MAX_DEPENDENT_LAG: Version = 1024;
 
 /// The state of a grid's rows from other views. It is always `Complete` if there are none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -60,7 +56,7 @@ impl Deployment {
         let was_interrupted = self.serving().is_some_and(Grid::is_interrupted);
         match (has_snapshot, was_interrupted) {
             (true, true) => DerivedRows::Resynced,
-            (false, _) if self.view.reads_views() && (was_interrupted || !is_copy) => {
+            (false, _) if self.reads_views() && (was_interrupted || !is_copy) => {
                 DerivedRows::Interrupted
             }
             _ => DerivedRows::Complete,
@@ -90,17 +86,19 @@ impl Layout {
             let mut needed = source.grids.iter().filter(|grid| grid.until >= version);
             source.grid_at(version).is_some() && needed.all(|grid| self.is_readable(grid))
         };
-        (dependent.view.derived_aliases())
-            .all(|(_, source)| self.views.get(&source).is_some_and(is_readable))
+        (dependent.sources().iter()).all(|source| self.views.get(source).is_some_and(is_readable))
     }
 
     /// The deployed views that `dependent` reads, directly or through others.
     pub fn all_sources(&self, dependent: &Deployment) -> Vec<&Deployment> {
-        let (mut waiting, mut sources) = (dependent.view.sources(), Vec::new());
+        let (mut waiting, mut sources) = (
+            BTreeSet::from_iter(dependent.sources().iter().copied()),
+            Vec::new(),
+        );
         // Taking the newest first visits each once, since a view reads only older ones.
         while let Some(id) = waiting.pop_last() {
             if let Some(source) = self.views.get(&id) {
-                waiting.append(&mut source.view.sources());
+                waiting.extend(source.sources());
                 sources.push(source);
             }
         }
@@ -120,7 +118,7 @@ impl Layout {
 
     /// The views that read other views, each after its sources.
     pub fn dependents(&self) -> impl Iterator<Item = &Deployment> {
-        self.views.values().filter(|it| it.view.reads_views())
+        self.views.values().filter(|it| it.reads_views())
     }
 }
 
@@ -141,8 +139,9 @@ impl Cut {
     }
 
     /// Whether `dependent` is so far behind at this cut that it is interrupted.
-    pub fn outruns(&self, dependent: &Deployment) -> bool {
-        (self.derived_through(dependent)).is_some_and(|it| it + MAX_DEPENDENT_LAG < self.version)
+    pub fn outruns(&self, dependent: &Deployment, rules: &crate::Rules) -> bool {
+        (self.derived_through(dependent))
+            .is_some_and(|it| it + rules.max_dependent_lag < self.version)
     }
 
     /// Adds to the hold what the dependents in `layout` need. Returns a version that all have applied.
@@ -169,7 +168,7 @@ impl Cut {
         {
             let Some(through) = self
                 .derived_through(dependent)
-                .filter(|_| dependent.view.reads_views())
+                .filter(|_| dependent.reads_views())
             else {
                 continue;
             };
@@ -183,7 +182,7 @@ impl Cut {
         for dependent in index.awaiting_snapshots.iter().map(|id| &layout.views[id]) {
             let sources = PinnedFor {
                 views: dependent.view.sources(),
-                all_ordinary: false,
+                ordinary: Vec::new(),
             };
             if let Some(version) = dependent.awaited_snapshot() {
                 self.hold.pin(version, Some(&sources), layout);
@@ -208,14 +207,15 @@ impl ControlState {
     pub(crate) fn review_dependents(&mut self) {
         for id in Vec::from_iter(self.layout.dependents().map(|it| it.view.id)) {
             let (layout, dependent) = (&self.layout, &self.layout.views[&id]);
-            let failed = dependent.view.derived_aliases().find_map(|(_, source)| {
-                let source = layout.views.get(&source)?;
+            let failed = dependent.sources().iter().find_map(|source| {
+                let source = layout.views.get(source)?;
                 let why = source.lifecycle.failure()?;
                 Some(format!("it reads \"{}\", and {why}", source.view.name))
             });
             let mut needed =
                 (self.derived_through(id).into_iter()).chain(dependent.awaited_snapshot());
-            let is_behind = (self.cuts.back()).is_some_and(|cut| cut.outruns(dependent));
+            let is_behind =
+                (self.cuts.back()).is_some_and(|cut| cut.outruns(dependent, &self.rules));
             // A build without a snapshot leaves the whole view interrupted.
             let is_mixed = dependent.lifecycle.build().is_some_and(|build| {
                 build.grid.is_interrupted() && dependent.grids.iter().any(|it| !it.is_interrupted())
@@ -255,7 +255,7 @@ impl ControlState {
     }
 
     /// A running build goes on, since what it loads from the log and the checkpoints is still good.
-    fn interrupt(&mut self, view: ViewId) {
+    pub(crate) fn interrupt(&mut self, view: ViewId) {
         if let Some(deployment) = self.edit_layout().views.get_mut(&view) {
             let building = deployment.lifecycle.build_mut().map(|it| &mut it.grid);
             for grid in deployment.grids.iter_mut().chain(building) {

@@ -58,8 +58,14 @@ impl Entry {
         let (id, command) = (0, Command::Marker);
         match crate::STORED.earlier_format(bytes) {
             Some(_) => Ok(Self::Command { id, command }),
-            None => crate::STORED.decode(bytes),
+            None => Self::decode_current(bytes),
         }
+    }
+
+    /// Decodes an entry that must have the current format. An entry's decoder is megabytes of code. Calling
+    /// this, and not the generic function, keeps other crates from compiling it again.
+    pub fn decode_current(bytes: &[u8]) -> Result<Self, crate::Unreadable> {
+        crate::STORED.decode(bytes)
     }
 }
 
@@ -96,6 +102,8 @@ pub enum Command {
     KeepLonger(ViewId),
     /// A part of a copy of an input partition's duplicate filter.
     LogFilter(crate::FilterPiece),
+    /// Says how far a gateway's sinks have got.
+    SinksReached(Vec<crate::SinksReached>),
 }
 
 /// A set of changes from a coordinator. They take effect together, and only if the coordinator is
@@ -188,6 +196,8 @@ pub enum Change {
     DropKept(ViewId),
     /// Activates this version of the messages between nodes.
     Messages(u8),
+    /// Later entries are applied by these rules.
+    Rules(crate::Rules),
     /// Completes a checkpoint, or records something about the kept ones.
     Checkpoints(CheckpointChange),
     /// Sets the views whose input is refused for lack of memory, each with the reason.
@@ -220,6 +230,10 @@ pub struct Cut {
     /// How many versions up to the frontier some worker may lack the late rows of.
     #[serde(default)]
     pub undelivered: u64,
+    /// If it is set, a view may lack deferred rows of any version after this. What it takes to route them
+    /// again is then kept (see `trail.rs`).
+    #[serde(default)]
+    pub owed_after: Option<Version>,
     /// For views that read other views, the version that all their cells have applied.
     pub dependents: BTreeMap<ViewId, Version>,
     /// If it is not zero, a full version that all such views which are not listed have applied.
@@ -318,21 +332,40 @@ pub struct Hold {
 pub struct PinnedFor {
     /// These deployments.
     pub views: std::collections::BTreeSet<ViewId>,
-    /// Whether it is also for all that are not urgent, since too many of those would be listed.
-    pub all_ordinary: bool,
+    /// Empty, or if too many would be listed, a filter with a bit for each that is not urgent.
+    #[serde(default)]
+    pub ordinary: Vec<u64>,
 }
 
 impl PinnedFor {
     /// Every frame repeats the list, so it names at most this many views that are not urgent.
     const MAX_LISTED: usize = 16;
+    const FILTER_WORDS: usize = 64;
 
     /// Adds the views of `more`.
     pub fn add(&mut self, more: &Self, layout: &crate::Layout) {
         self.views.extend(&more.views);
-        self.all_ordinary |= more.all_ordinary || self.views.len() > Self::MAX_LISTED;
-        if self.all_ordinary {
-            (self.views).retain(|id| layout.views.get(id).is_some_and(|it| layout.is_urgent(it)));
+        if self.views.len() <= Self::MAX_LISTED && more.ordinary.is_empty() {
+            return;
         }
+        self.ordinary.resize(Self::FILTER_WORDS, 0);
+        (self.ordinary.iter_mut().zip(&more.ordinary)).for_each(|(own, more)| *own |= more);
+        let is_ordinary =
+            |id: &ViewId| !layout.views.get(id).is_some_and(|it| layout.is_urgent(it));
+        for (word, bit) in self.views.extract_if(.., is_ordinary).map(Self::bit_of) {
+            self.ordinary[word] |= bit;
+        }
+    }
+
+    /// It may be true of some other views too, but of no urgent one.
+    fn includes(&self, view: ViewId, is_urgent: bool) -> bool {
+        let (word, bit) = Self::bit_of(view);
+        self.views.contains(&view)
+            || (!is_urgent && self.ordinary.get(word).is_some_and(|it| it & bit != 0))
+    }
+
+    fn bit_of(view: ViewId) -> (usize, u64) {
+        ((view / 64) as usize % Self::FILTER_WORDS, 1 << (view % 64))
     }
 }
 
@@ -351,8 +384,7 @@ impl Hold {
 
     /// The versions that are pinned for `view`, ascending.
     pub fn pins_of(&self, view: ViewId, is_urgent: bool) -> impl Iterator<Item = Version> {
-        let is_for_it =
-            move |it: &PinnedFor| (it.all_ordinary && !is_urgent) || it.views.contains(&view);
+        let is_for_it = move |it: &PinnedFor| it.includes(view, is_urgent);
         (self.pinned.iter().copied())
             .filter(move |pin| self.pinned_for.get(pin).is_none_or(is_for_it))
     }

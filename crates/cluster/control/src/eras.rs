@@ -98,13 +98,20 @@ impl ControlState {
     /// Begins the eras that are due at `cut`, which is the next, and returns each table's era.
     pub(crate) fn advance_eras(&mut self, cut: &Cut) -> BTreeMap<ViewId, i64> {
         (self.eras).retain(|view, _| self.layout.views.contains_key(view));
-        for (&view, deployment) in &self.layout.views {
+        let is_retraced = self.do_sinks_hold_input();
+        // Tables are always prompt.
+        for &view in &*self.layout.index().prompt {
+            let deployment = &self.layout.views[&view];
             let Some(table) = deployment.view.table().filter(|it| !it.is_ordered()) else {
                 continue;
             };
             let eras = self.eras.entry(view).or_default();
             // A build may be replaying the oldest eras.
             if deployment.lifecycle.build().is_some() || !eras.is_over(table, self.clock_micros) {
+                continue;
+            }
+            // So may a stand-in for a sink.
+            if is_retraced {
                 continue;
             }
             while eras.drop_oldest(self.retention.origin_version()) {}

@@ -30,7 +30,7 @@ pub struct Start {
     /// How many bytes its streams had logged by then.
     input_bytes: u64,
     /// Whether it did without the records that had been trimmed.
-    skips_trimmed: bool,
+    pub(crate) skips_trimmed: bool,
     /// If it did, and there were some: it has all that were logged since this time.
     complete_since_micros: Option<i64>,
 }
@@ -61,19 +61,58 @@ impl ControlState {
     fn needs_its_input(&self, view: &Deployment) -> bool {
         let newest = self.checkpoints.newest(Subject::Partitions);
         let is_outlasting = newest.is_some_and(|it| it.outlasting.contains(&view.view.id));
-        (is_outlasting || view.view.could_hold_input() || self.retention.may_have_lost(&view.view))
+        // A retention that has been made longer brings nothing back, but a view may have inherited more.
+        let keeps_too_little = view.view.logged_streams().any(|it| {
+            (it.past.kept_since_micros.zip(it.retention_micros)).is_some_and(
+                |(since, retention)| self.time_micros().saturating_sub(since) < retention,
+            )
+        });
+        (is_outlasting
+            || keeps_too_little
+            || view.view.could_hold_input()
+            || self.retention.may_have_lost(&view.view))
             && !view.has_let_go
             && view.lifecycle.failure().is_none()
     }
 
+    /// Brings [`Deployment::is_unsaved`] up to date.
+    pub(crate) fn review_unsaved(&mut self) {
+        let changed =
+            (self.layout.named()).filter(|it| it.is_unsaved != self.may_be_lost_with_store(it));
+        for id in Vec::from_iter(changed.map(|it| it.view.id)) {
+            self.edit_layout()
+                .views
+                .edit(id, |it| it.is_unsaved ^= true);
+        }
+    }
+
+    /// Nobody can tell whether a store that fails will return.
+    fn may_be_lost_with_store(&self, view: &Deployment) -> bool {
+        let (saved, own) = (&self.checkpoints, Subject::View(view.view.id));
+        // A failure of its own last attempt does not count, since it gets no other while it lags.
+        let is_in_doubt = saved.doubts.contains_key(&own);
+        let may_need_archives =
+            || !self.retention.archives.is_empty() && (is_in_doubt || saved.newest(own).is_some());
+        (saved.may_be_gone() || is_in_doubt)
+            && (self.needs_its_input(view) || may_need_archives())
+            && (view.view.logged_streams()).any(|it| self.retention.has_trimmed(it.id))
+            && !self.may_let_go(view.view.id)
+    }
+
     /// The views that hold input, each with the version after which it needs every record.
     pub(crate) fn holders(&self) -> BTreeMap<ViewId, Version> {
-        let holding = (self.layout.named())
-            .filter(|it| !it.lifecycle.is_active() && self.needs_its_input(it))
-            .map(|it| it.view.id);
+        let holding = (self
+            .layout
+            .index()
+            .inactive
+            .iter()
+            .map(|id| &self.layout.views[id]))
+        .filter(|it| self.needs_its_input(it))
+        .map(|it| it.view.id);
         let saved = |id| self.checkpoints.covers([id].into_iter()).unwrap_or(0);
-        let replaying = (self.layout.named())
-            .filter(|it| self.must_replay(it.view.id))
+        let replaying = (self.time.gaps.keys())
+            .filter(|id| self.must_replay(**id) && !crate::is_kept(**id))
+            .filter_map(|id| self.layout.views.get(id))
             .filter(|it| it.lifecycle.is_active() || self.needs_its_input(it));
         // What is held for the clocks' sake reaches further back, so it comes last.
         (holding.map(|id| (id, saved(id))))
@@ -209,13 +248,16 @@ impl ControlState {
         for &id in ids {
             self.drop_cells(id, why, Event::Suspend(why.into()));
             let views = &mut self.edit_layout().views;
-            views.entry(id).and_modify(|it| it.has_let_go = true);
+            views.edit(id, |it| it.has_let_go = true);
         }
         self.prune_checkpoints();
     }
 
     /// Moves the log's origin as far as `cut`, which is the next, allows.
     pub(crate) fn advance_origin(&mut self, cut: &Cut) {
+        if self.do_sinks_hold_input() {
+            return;
+        }
         let (before, holders) = (self.retention.clone(), self.holders());
         let needs = Needs {
             layout: &self.layout,
@@ -223,7 +265,7 @@ impl ControlState {
             holders: &holders,
         };
         self.retention
-            .advance(&self.catalog, needs, cut, self.clock_micros);
+            .advance(&self.catalog, needs, cut, self.clock_micros, &self.rules);
         if self.retention.origin_version() != before.origin_version() {
             self.prune_checkpoints();
         }
@@ -235,8 +277,8 @@ impl ControlState {
     /// from its end would now be offered more than its cells have.
     fn review_starts(&mut self, before: &Retention, holders: &BTreeMap<ViewId, Version>) {
         let layout = self.layout.clone();
-        for (&id, view) in &layout.views {
-            let Some(start) = view.start.filter(|start| start.skips_trimmed) else {
+        for &id in &layout.index().started_late {
+            let Some(start) = layout.views[&id].start else {
                 continue;
             };
             let origin = self.retention.extent_for(Some(id));
@@ -250,7 +292,7 @@ impl ControlState {
                 );
             } else if holders.contains_key(&id) && start.origin == before.extent_for(Some(id)) {
                 let views = &mut self.edit_layout().views;
-                (views.entry(id)).and_modify(|it| it.start = Some(Start { origin, ..start }));
+                views.edit(id, |it| it.start = Some(Start { origin, ..start }));
             }
         }
     }

@@ -42,12 +42,21 @@ pub enum LagChange {
     Detach(String),
     /// The view loses its cells, and gets none until it is tried again.
     Suspend(String),
+    /// The view skips to the newest version of the views that it reads, and keeps its cells.
+    Resync,
     /// The view is up to date again.
     CaughtUp,
     /// The view has been tried again with success, so its suspension is over.
     Resume,
-    /// The views that are read from this shared view get cells of their own. It answers until they have.
-    Unshare,
+    /// A narrow shared view is built from this wide one, which answers meanwhile.
+    Narrow {
+        /// Its definition, but for its id and name.
+        view: Arc<skewproof_query::View>,
+        /// The views whose records it keeps.
+        members: Vec<ViewId>,
+        /// The [`ControlState::catalog_epoch`] for which it was worked out. Under any other, nothing happens.
+        catalog_epoch: u64,
+    },
     /// The view is built again, if it is suspended.
     Retry,
     /// The view is suspended, unless its `memory_limit` has been changed by the time that this is logged.
@@ -92,7 +101,17 @@ impl Deployment {
     /// Whether the view must be kept at any cost, so that input is refused instead. A table may be
     /// the only copy of its rows.
     pub fn is_never_suspended(&self) -> bool {
-        self.options.is_critical() || self.view.table().is_some()
+        self.options.is_critical() || self.is_table()
+    }
+
+    /// Whether it might be lost with its cells, so that input is refused instead.
+    pub fn may_be_only_copy(&self) -> bool {
+        self.is_unsaved && self.serving().is_some() && !self.gives_way()
+    }
+
+    /// Whether its input is refused while it lags.
+    pub(crate) fn must_keep_up(&self) -> bool {
+        self.is_never_suspended() || self.may_be_only_copy()
     }
 
     /// Whether it goes before any other when memory is short, because no reader depends on it.
@@ -105,6 +124,11 @@ impl Layout {
     /// Whether `view` may be suspended to spare the others. That is pointless if it is being read
     /// and there are no others.
     pub fn may_suspend(&self, view: &Deployment) -> bool {
+        !view.may_be_only_copy() && self.may_suspend_for_machine(view)
+    }
+
+    /// The same when a machine is about to run out of memory, which would lose its cells anyway.
+    pub fn may_suspend_for_machine(&self, view: &Deployment) -> bool {
         let is_running = !is_kept(view.view.id) && !view.is_stopped();
         // A shared view may be slow for rows that none of its views selects.
         let is_shared = !view.view.lifted.is_empty();
@@ -189,13 +213,12 @@ impl ControlState {
     /// request asks for a refusal, and this settles most without a walk over all views.
     fn is_well_read(&self, stream: u64) -> bool {
         let keeps_up = |it: &Deployment| {
-            it.lifecycle.is_active()
+            it.logged_streams().contains(&stream)
                 && !it.is_stopped()
                 && !self.lagging.contains_key(&it.view.id)
-                && it.view.streams().any(|read| read.id == stream)
         };
-        let mut lagging = (self.lagging.keys()).filter_map(|id| self.layout.views.get(id));
-        !lagging.any(Deployment::is_never_suspended) && self.layout.named().any(keeps_up)
+        let mut needed = self.layout.index().must_keep_up.iter();
+        !needed.any(|id| self.lagging.contains_key(id)) && self.layout.named().any(keeps_up)
     }
 
     /// Why the input of `stream` must be refused for the sake of its views, if it must.
@@ -213,7 +236,7 @@ impl ControlState {
         views.retain(|view| !view.is_stopped() || view.is_never_suspended());
         let lag = |view: &Deployment| self.lagging.get(&view.view.id);
         let are_all_behind = views.iter().all(|view| lag(view).is_some());
-        let mut deciding = (views.iter()).filter(|it| are_all_behind || it.is_never_suspended());
+        let mut deciding = (views.iter()).filter(|it| are_all_behind || it.must_keep_up());
         deciding.find_map(|view| {
             let (name, reason) = (&view.view.name, &lag(view)?.reason);
             Some(format!("view \"{name}\" is far behind: {reason}"))
@@ -241,6 +264,7 @@ impl ControlState {
                 return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
             }
             LagChange::CaughtUp => return drop(Arc::make_mut(&mut self.lagging).remove(&view)),
+            LagChange::Resync if deployment.reads_views() => return self.interrupt(view),
             LagChange::Resume => return self.resume(view),
             LagChange::Retry => return self.retry(view),
             LagChange::OverLimit { held, limit }
@@ -250,9 +274,16 @@ impl ControlState {
                 return self.change_lag(view, LagChange::Suspend(why));
             }
             LagChange::LetGo(why) if self.may_let_go(view) => return self.let_go(view, &why),
-            LagChange::OverLimit { .. } | LagChange::LetGo(_) => return,
+            LagChange::OverLimit { .. } | LagChange::LetGo(_) | LagChange::Resync => return,
             LagChange::Unbuildable(why) => return self.let_go(view, &why),
-            LagChange::Unshare => return self.unshare(view),
+            LagChange::Narrow { catalog_epoch, .. } if catalog_epoch != self.catalog_epoch => {
+                return;
+            }
+            LagChange::Narrow {
+                view: narrow,
+                members,
+                ..
+            } => return self.narrow(view, &narrow, members),
         };
         let lag = Lag {
             reason,

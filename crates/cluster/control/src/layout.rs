@@ -34,7 +34,7 @@ pub struct Layout {
     /// The router of each input partition.
     pub assignment: Vec<Option<Node>>,
     /// Every view, with its cells.
-    pub views: BTreeMap<ViewId, Deployment>,
+    pub views: crate::Deployments,
     /// What has been worked out from the views. It must be reset if they are changed in place.
     #[serde(skip)]
     pub indexed: crate::layout_index::Indexed,
@@ -71,9 +71,17 @@ pub struct Deployment {
     /// Whether it is suspended with nothing kept for it, and is therefore not tried again.
     #[serde(default)]
     pub has_let_go: bool,
+    /// Whether it needs the checkpoint store to be built again, and that may have lost it.
+    #[serde(default)]
+    pub is_unsaved: bool,
     /// Where it was first built from, once that build has begun.
     #[serde(default)]
     pub start: Option<Start>,
+    /// Whether it takes every version for the sake of a sink.
+    #[serde(default)]
+    pub feeds_sink: bool,
+    #[serde(skip)]
+    pub(crate) outlined: crate::deployments::Outlined,
 }
 
 /// A plan, together with the cell that fills each of its positions.
@@ -173,6 +181,17 @@ pub enum HistorySource {
         /// The slices, ascending.
         slices: Vec<u32>,
     },
+    /// All that one cell held in a checkpoint, but for its side factors. It is lost with the new cell.
+    Attach {
+        /// The new cell's worker.
+        worker: WorkerId,
+        /// The checkpoint's version.
+        version: Version,
+        /// The index of both cells.
+        cell: CellIndex,
+        /// The saved cell's manifest.
+        manifest: crate::Extent,
+    },
 }
 
 /// Where a replay starts.
@@ -209,11 +228,21 @@ pub enum ReplayStart {
     },
 }
 
+impl Build {
+    /// The index and the saved manifest of each cell that it attaches, or did until that was lost.
+    pub fn attached(&self) -> impl Iterator<Item = (CellIndex, crate::Extent)> {
+        self.sources.iter().filter_map(|source| match source {
+            HistorySource::Attach { cell, manifest, .. } => Some((*cell, *manifest)),
+            _ => None,
+        })
+    }
+}
+
 impl HistorySource {
     /// The router that delivers this source, unless a worker does.
     pub fn router(&self) -> Option<&Node> {
         match self {
-            Self::Cell(_) | Self::Checkpoint { .. } => None,
+            Self::Cell(_) | Self::Checkpoint { .. } | Self::Attach { .. } => None,
             Self::Replay { router, .. } | Self::Views { router, .. } => Some(router),
         }
     }
@@ -275,7 +304,10 @@ impl Deployment {
             emptied_at: 0,
             retried_after: None,
             has_let_go: false,
+            is_unsaved: false,
             start: None,
+            feeds_sink: false,
+            outlined: Default::default(),
         }
     }
 

@@ -25,6 +25,7 @@ mod builds;
 mod checkpoint;
 mod checkpoints;
 mod definitions;
+mod deployments;
 mod derived;
 mod entry;
 mod eras;
@@ -48,13 +49,18 @@ mod replacing;
 mod replicas;
 mod retention;
 mod rewind;
+mod rules;
 mod sharing;
+#[cfg(test)]
+mod sharing_tests;
+mod sinks;
 mod snapshots;
 mod soundness;
 mod state;
 mod strides;
 mod time;
 pub mod timing;
+mod trail;
 mod turns;
 mod widening;
 
@@ -65,6 +71,7 @@ pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Extent, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
 pub use definitions::{Definition, Definitions, OUTDATED};
+pub use deployments::Deployments;
 pub use derived::DerivedRows;
 pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
@@ -89,11 +96,14 @@ pub use pieces::{Piece, pieces_of};
 pub use premises::{Checked, Premise};
 pub use retention::{Archiving, Origin, Retention, StepEnd, TrimPoint};
 pub use rewind::GAP_REASON;
-pub use sharing::{Family, Instance, NewInstance, Provider, SharingChange};
+pub use rules::Rules;
+pub use sharing::{Family, Instance, NewInstance, Provider, SHARED_IDS, SharingChange};
+pub use sinks::{SinkSource, SinksReached};
 pub use snapshots::{SnapshotFinder, SnapshotPiece, snapshot_entries};
 pub use state::{Answer, ControlState};
 pub use strides::{Stride, Takers};
 pub use time::{Jump, Time, TimeChange};
+pub use trail::Footstep;
 pub use turns::Turn;
 pub use widening::{EmptyPartition, Widening};
 

@@ -22,6 +22,9 @@ pub struct Owner {
     pub max_views: u32,
     /// The most bytes that they may hold together, before one is suspended.
     pub max_bytes: u64,
+    /// The [patterns](skewproof_query::Destination::is_allowed_by) of the addresses that its sinks may have.
+    #[serde(default)]
+    pub sink_to: Arc<[String]>,
 }
 
 /// The owner of each view that an administrator did not create.
@@ -35,6 +38,16 @@ pub type OwnerEdits = BTreeMap<ViewId, Option<Owner>>;
 fn predecessors(catalog: &Catalog) -> BTreeMap<ViewId, ViewId> {
     let pairs = catalog.replacements().iter().flat_map(|it| &it.views);
     pairs.map(|(old, new)| (new.id, *old)).collect()
+}
+
+/// What `change` touches in `catalog`, but for the sinks' outbox, which is nobody's.
+fn ownable<'a>(change: &CatalogChange, catalog: &'a Catalog) -> BTreeMap<ViewId, &'a str> {
+    let (mut all, outbox) = (
+        change.views_in(catalog),
+        catalog.view(skewproof_query::OUTBOX),
+    );
+    outbox.and_then(|it| all.remove(&it.id));
+    all
 }
 
 fn denied(what: impl std::fmt::Display) -> SqlError {
@@ -65,12 +78,22 @@ impl Owners {
                 "only an administrator may change streams and tables",
             ));
         }
+        if let Some(sink) = &defined.sink
+            && !author
+                .sink_to
+                .iter()
+                .any(|it| sink.destination.is_allowed_by(it))
+        {
+            return Err(denied(
+                "no administrator has allowed this user's sinks that address",
+            ));
+        }
         if defined.given.is_some() {
             return Err(denied("only an administrator may change an owner"));
         }
         let is_own = |view: ViewId| self.of(view).is_some_and(|it| it.name == author.name);
         let is_new = |view: ViewId| view > old.last_id;
-        let (before, after) = (change.views_in(old), change.views_in(new));
+        let (before, after) = (ownable(change, old), ownable(change, new));
         let gone = (before.iter()).filter(|(id, name)| after.get(id) != Some(name));
         let replaced = predecessors(new).into_iter().filter(|(it, _)| is_new(*it));
         let changed = Vec::from_iter(
@@ -125,7 +148,7 @@ impl Owners {
         (old, new): (&Catalog, &Catalog),
         change: &CatalogChange,
     ) -> OwnerEdits {
-        let (before, after) = (change.views_in(old), change.views_in(new));
+        let (before, after) = (ownable(change, old), ownable(change, new));
         let mut edits = OwnerEdits::new();
         if let Some(author) = author {
             let outdated =

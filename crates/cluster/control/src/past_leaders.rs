@@ -16,8 +16,6 @@ pub struct PastLeader {
     incarnation: u64,
     /// The newest version then.
     pub head: Version,
-    /// The value of [`ControlState::clock_micros`] then.
-    pub clock_micros: i64,
 }
 
 impl ControlState {
@@ -32,7 +30,6 @@ impl ControlState {
             let past = PastLeader {
                 incarnation: node.incarnation,
                 head: self.head(),
-                clock_micros: self.clock_micros,
             };
             push_bounded(&mut self.past_leaders, past, KEPT);
         }

@@ -65,8 +65,10 @@ impl ControlState {
         // since they may read it.
         let lagging = (self.replacing.retired.iter()).filter(|it| self.lagging.contains_key(&it.0));
         let abandoned = Vec::from_iter(lagging.map(|(_, until)| *until));
+        let awaited = self.replacements_awaited_by_sinks();
         self.replacing.retired.retain(|(_, until)| {
-            !abandoned.contains(until) && (*until > cut.settled() || cut.hold.any_within(0, *until))
+            let is_read = *until > cut.settled() || cut.hold.any_within(0, *until);
+            (is_read && !abandoned.contains(until)) || awaited.contains(until)
         });
         if self.replacing.retired.len() < retired {
             self.deploy();
@@ -88,6 +90,8 @@ impl ControlState {
             let old = (replacement.views.iter()).flat_map(|(old, _)| self.providers(*old));
             let old = Vec::from_iter(old.map(|it| (it, self.head().saturating_sub(1))));
             self.replacing.retired.extend(old);
+            let replaced = replacement.views.iter().map(|(old, _)| *old).collect();
+            self.note_replaced_for_sinks(&replaced);
             Arc::make_mut(&mut self.catalog).complete_replacement(id);
         } else {
             // Something that was logged just before has taken its cells away.

@@ -74,7 +74,9 @@ impl Deployment {
         }
         let mut exporters = build.sources.iter().filter_map(|source| match source {
             HistorySource::Cell(index) => Some(self.serving()?.cells.get(*index)?.worker),
-            HistorySource::Checkpoint { worker, .. } => Some(*worker),
+            HistorySource::Checkpoint { worker, .. } | HistorySource::Attach { worker, .. } => {
+                Some(*worker)
+            }
             HistorySource::Replay { .. } | HistorySource::Views { .. } => None,
         });
         // Exporters divide the rows by where the new cells are. If a new cell's twin were promoted,

@@ -49,25 +49,9 @@ use skewproof_query::{Catalog, History, View};
 
 use crate::checkpoints::Checkpoints;
 use crate::holding::held_streams;
-use crate::{Blob, Checkpoint, Cut, HistorySource, Layout, Position, Subject, Version, ViewId};
-
-/// The log is trimmed about this many times in one length of the shortest retention.
-const TRIM_POINTS_PER_RETENTION: i64 = 8;
-/// Beyond this many trim points, the one that is closest to its neighbours is dropped.
-const MAX_TRIM_POINTS: usize = 32;
-/// A trim point gives way to a later checkpoint whose partition states are smaller by this much. It held
-/// the pieces of a large statement, which are not worth keeping for a whole retention.
-const MAX_EXTRA_BYTES: u64 = 2 << 20;
-/// While new views hold the origin back, this many of the newest trim points are not considered. So a
-/// few views that are created together all start from the same origin.
-const POINTS_OF_GRACE: usize = 4;
-/// That grace ends when a point is this old, or rare checkpoints would let the log grow for minutes.
-const LONGEST_GRACE_MICROS: i64 = 10_000_000;
-/// Up to this many values are archived at a time, however little that frees.
-const FEW_VALUES: u64 = 4 << 20;
-/// The first step after a failure archives about this much of each partition.
-const FIRST_STEP_BYTES: u64 = 16 << 20;
-const SMALLEST_STEP_BYTES: u64 = 1 << 20;
+use crate::{
+    Blob, Checkpoint, Cut, HistorySource, Layout, Position, Rules, Subject, Version, ViewId,
+};
 
 /// The start of the input, and its archives.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -282,16 +266,23 @@ impl Retention {
     }
 
     /// Keeps a new checkpoint as a trim point, unless the previous trim point is too recent.
-    pub(crate) fn note(&mut self, checkpoint: &Checkpoint, catalog: &Catalog, time_micros: i64) {
+    pub(crate) fn note(
+        &mut self,
+        checkpoint: &Checkpoint,
+        catalog: &Catalog,
+        rules: &Rules,
+        time_micros: i64,
+    ) {
         let retentions = catalog.streams().filter_map(|it| it.retention_micros);
         let Some(shortest) = retentions.min() else {
             return self.trim_points.clear();
         };
         let bytes = |blobs: &[Blob]| blobs.iter().map(Blob::bytes).fold(0, u64::saturating_add);
-        let most = bytes(&checkpoint.partitions).saturating_add(MAX_EXTRA_BYTES);
+        let most = bytes(&checkpoint.partitions).saturating_add(rules.max_extra_bytes);
         self.trim_points.retain(|it| bytes(&it.partitions) <= most);
-        let is_apart =
-            |last: &Arc<TrimPoint>| last.age(time_micros) >= shortest / TRIM_POINTS_PER_RETENTION;
+        let is_apart = |last: &Arc<TrimPoint>| {
+            last.age(time_micros) >= shortest / rules.trim_points_per_retention
+        };
         if self.trim_points.last().is_none_or(is_apart) {
             self.trim_points.push(Arc::new(TrimPoint {
                 version: checkpoint.version,
@@ -301,7 +292,7 @@ impl Retention {
                 records: checkpoint.records.clone(),
             }));
         }
-        if self.trim_points.len() > MAX_TRIM_POINTS {
+        if self.trim_points.len() > rules.max_trim_points {
             let gaps = (self.trim_points.windows(3)).map(|it| it[0].age(it[2].time_micros));
             let (_, closest) = gaps.zip(1..).min().expect("there are over three points");
             self.trim_points.remove(closest);
@@ -356,11 +347,13 @@ impl Retention {
     }
 
     /// Gives up the archiving that began at `version`, unless it has ended. The next one copies less.
-    pub(crate) fn give_up_archiving(&mut self, version: Version) {
+    pub(crate) fn give_up_archiving(&mut self, version: Version, rules: &Rules) {
         let is_it = |it: &mut Arc<Archiving>| it.version == version && it.written.is_none();
         if self.archiving.take_if(is_it).is_some() {
-            let less = self.step_bytes.map_or(FIRST_STEP_BYTES, |bytes| bytes / 2);
-            self.step_bytes = Some(less.max(SMALLEST_STEP_BYTES));
+            let less = self
+                .step_bytes
+                .map_or(rules.first_step_bytes, |bytes| bytes / 2);
+            self.step_bytes = Some(less.max(rules.smallest_step_bytes));
         }
     }
 
@@ -385,12 +378,13 @@ impl Retention {
         needs: Needs<'_>,
         cut: &Cut,
         now: i64,
+        rules: &Rules,
     ) -> Option<()> {
         if self.trim_points.is_empty() && self.archiving.is_none() {
             return None;
         }
         if self.archiving.is_none() {
-            self.archiving = Some(Arc::new(self.next_move(catalog, needs, cut, now)?));
+            self.archiving = Some(Arc::new(self.next_move(catalog, needs, cut, now, rules)?));
         }
         let next = self.archiving.clone()?;
         let is_awaited = |view| next.awaited.as_ref().is_none_or(|it| it.contains(&view));
@@ -424,6 +418,7 @@ impl Retention {
         needs: Needs<'_>,
         cut: &Cut,
         now: i64,
+        rules: &Rules,
     ) -> Option<Archiving> {
         let checkpoints = needs.checkpoints;
         let is_new = |view| {
@@ -434,16 +429,16 @@ impl Retention {
             Some(unneeded) => (unneeded, 0),
             None => (
                 needs.unneeded_through(|view| !is_new(view))?,
-                POINTS_OF_GRACE,
+                rules.points_of_grace,
             ),
         };
-        let is_recent = |point: &&Arc<TrimPoint>| point.age(now) < LONGEST_GRACE_MICROS;
+        let is_recent = |point: &&Arc<TrimPoint>| point.age(now) < rules.longest_grace_micros;
         let grace = grace.min(self.trim_points.iter().filter(is_recent).count());
         let points = self.trim_points.iter().rev().skip(grace);
         let mut points = points.filter(|point| point.version <= unneeded);
         let (point, streams, held) = points.find_map(|point| {
             let held = needs.held_before(point, |_| true);
-            let streams = self.to_archive(point, catalog, &held, now)?;
+            let streams = self.to_archive(point, catalog, &held, now, rules)?;
             Some((point.clone(), streams, held))
         })?;
         // A view that holds everything may need records from the future that only the old origin has.
@@ -467,6 +462,7 @@ impl Retention {
         catalog: &Catalog,
         held: &BTreeMap<u64, Version>,
         now: i64,
+        rules: &Rules,
     ) -> Option<BTreeSet<u64>> {
         let (mut kept, mut kept_values, mut freed_values) = (BTreeSet::new(), 0_u64, 0_u64);
         let (age, mut frees_a_stream) = (point.age(now), false);
@@ -485,10 +481,10 @@ impl Retention {
         }
         // A whole log can rebuild anything, and `skewproof reference` can read it. That is not given
         // up for a few records of tables, on which nobody has set a retention.
-        if !frees_a_stream && (1..FEW_VALUES).contains(&freed_values) {
+        if !frees_a_stream && (1..rules.few_values).contains(&freed_values) {
             return None;
         }
-        let is_worth_it = freed_values > 0 && kept_values <= freed_values.max(FEW_VALUES);
+        let is_worth_it = freed_values > 0 && kept_values <= freed_values.max(rules.few_values);
         // A move that has failed was worth making, and still is if the streams that it frees have been dropped.
         let frees_dropped = self.step_bytes.is_some()
             && (point.records.keys()).any(|id| catalog.streams().all(|it| it.id != *id));
@@ -519,13 +515,19 @@ mod tests {
             partitions: Vec::new(),
             records: (1..).zip(records).collect(),
         };
-        (Retention::default().to_archive(&point, &catalog, &BTreeMap::new(), 60 * SECOND))
-            .map(Vec::from_iter)
+        (Retention::default().to_archive(
+            &point,
+            &catalog,
+            &BTreeMap::new(),
+            60 * SECOND,
+            &Rules::default(),
+        ))
+        .map(Vec::from_iter)
     }
 
     #[test]
     fn records_are_archived_if_they_are_few_or_as_many_are_freed() {
-        let many = 10 * FEW_VALUES;
+        let many = 10 * Rules::default().few_values;
         assert_eq!(to_archive([0, 0, many, many]), Some(vec![]));
         assert_eq!(to_archive([5, 5, 1, 0]), Some(vec![1, 2]));
         assert_eq!(to_archive([0, many, many, 0]), Some(vec![2]));
@@ -536,7 +538,10 @@ mod tests {
     #[test]
     fn tables_alone_trim_the_log_only_once_they_have_many_records() {
         assert_eq!(to_archive([5, 0, 0, 1000]), None);
-        assert_eq!(to_archive([5, 0, 0, FEW_VALUES]), Some(vec![1]));
+        assert_eq!(
+            to_archive([5, 0, 0, Rules::default().few_values]),
+            Some(vec![1])
+        );
     }
 
     #[test]
@@ -565,6 +570,7 @@ mod tests {
             saved_by: None,
             plan: Arc::default(),
             manifests: Vec::new(),
+            attachable: Default::default(),
             bytes: 0,
         });
         let mut starts = BTreeMap::new();
@@ -626,10 +632,15 @@ mod tests {
                 outlasting: BTreeSet::new(),
                 views: BTreeMap::new(),
             };
-            retention.note(&checkpoint, &catalog, version.cast_signed() * SECOND);
+            retention.note(
+                &checkpoint,
+                &catalog,
+                &Rules::default(),
+                version.cast_signed() * SECOND,
+            );
         }
         let points = retention.trim_points;
-        assert_eq!(points.len(), MAX_TRIM_POINTS);
+        assert_eq!(points.len(), Rules::default().max_trim_points);
         assert!(
             points
                 .windows(2)

@@ -123,6 +123,12 @@ impl ControlState {
         })
     }
 
+    /// The longest that a view could refuse reads, if `jump` were undone with nothing kept for it.
+    pub fn micros_at_stake(&self, jump: &Jump) -> i64 {
+        let ranges = self.views_kept_for_jumps().filter_map(longest_range_micros);
+        ranges.max().unwrap_or(0).min(jump.length_micros)
+    }
+
     /// The size in the log of the input that has been held since `jump`, as of the last checkpoint.
     pub fn bytes_held_for(&self, jump: &Jump) -> u64 {
         let streams = BTreeSet::from_iter(self.views_kept_for_jumps().flat_map(held_streams));

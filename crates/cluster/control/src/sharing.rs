@@ -20,6 +20,11 @@ use skewproof_query::{Selection, Template, Value, View, ViewOptions};
 
 use crate::{ControlState, Cut, Deployment, Layout, Subject, Version, ViewId};
 
+/// The id of a shared view that a definition calls for is that of the new view, plus this.
+pub const SHARED_IDS: ViewId = 1 << 48;
+/// The ids of the others start here.
+const NARROWED_IDS: ViewId = SHARED_IDS + (1 << 47);
+
 /// The views that have a template, by their ids.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Sharing(BTreeMap<ViewId, Instance>);
@@ -215,28 +220,25 @@ impl ControlState {
         Some(())
     }
 
-    /// Whether `id` is a shared view that has input refused, and whose views would each hold rows that
-    /// no other does. In a join, or with equal constants, they could hold many times as much together.
-    pub fn should_unshare(&self, id: ViewId) -> bool {
-        let has_one_input = |it: &Deployment| it.view.aliases.len() == 1;
-        if !self.backpressure.contains_key(&id)
-            || !self.layout.views.get(&id).is_some_and(has_one_input)
-        {
-            return false;
-        }
-        let members = (self.sharing.0.iter()).filter(|(view, it)| it.wanted == id && **view != id);
-        let mut seen = BTreeSet::new();
-        let mut members = members.map(|(_, it)| it);
-        members.all(|it| !it.template.has_unfiltered_input() && seen.insert(&it.constants))
-            && !seen.is_empty()
-    }
-
-    /// Has each view of a shared view built by itself, and never shared again.
-    pub(crate) fn unshare(&mut self, shared: ViewId) {
-        for (&view, instance) in &mut Arc::make_mut(&mut self.sharing).0 {
-            if instance.wanted == shared && view != shared {
-                (instance.wanted, instance.was_failed) = (view, true);
-            }
+    /// Has those of `members` that are to be read from `wide` change over to an heir of it with this definition.
+    pub(crate) fn narrow(&mut self, wide: ViewId, narrow: &View, mut members: Vec<ViewId>) {
+        members.retain(|view| self.sharing.0.get(view).is_some_and(|it| it.wanted == wide));
+        let Some(options) = self.layout.views.get(&wide).map(|it| it.options) else {
+            return;
+        };
+        let id = NARROWED_IDS + self.next_id();
+        let name = format!("{}-narrow", narrow.name);
+        let deployment = Deployment::new(
+            Arc::new(View {
+                id,
+                name,
+                ..narrow.clone()
+            }),
+            options,
+        );
+        self.edit_layout().views.insert(id, deployment);
+        if self.inherit(id, wide).is_some() {
+            self.want(id, &members);
         }
         self.deploy();
     }
@@ -324,9 +326,16 @@ impl ControlState {
         let views = catalog.views().chain(catalog.pending_views());
         for view in views.filter(|view| needed.contains(&view.id)) {
             let options = catalog.options(view.id);
-            if (self.layout.views.get(&view.id)).is_none_or(|it| it.options != options) {
-                let new = || Deployment::new(view.clone(), options);
-                (self.edit_layout().views.entry(view.id).or_insert_with(new)).options = options;
+            match self.layout.views.get(&view.id) {
+                Some(known) if known.options == options => {}
+                Some(_) => self
+                    .edit_layout()
+                    .views
+                    .edit(view.id, |it| it.options = options),
+                None => self
+                    .edit_layout()
+                    .views
+                    .insert(view.id, Deployment::new(view.clone(), options)),
             }
         }
     }

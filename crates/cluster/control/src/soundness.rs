@@ -68,19 +68,20 @@ impl Layout {
                 )
                 && deployment.has_sound_grids()
         };
-        let mut earlier = known.views.iter().peekable();
-        let changed = Vec::from_iter(self.views.iter().filter(|view| {
-            while earlier.next_if(|(id, _)| *id < view.0).is_some() {}
-            earlier.peek() != Some(view)
-        }));
-        fn cells(it: &Deployment) -> impl Iterator<Item = (u64, u64)> {
+        let changed = self.views.changed_since(&known.views);
+        let changed = Vec::from_iter(
+            changed
+                .iter()
+                .filter_map(|id| Some((id, self.views.get(id)?))),
+        );
+        fn cells((view, it): (&u64, &Deployment)) -> impl Iterator<Item = (u64, u64)> {
             let cells = it.all_grids().flat_map(Grid::copies);
-            cells.map(|(_, cell)| (cell.id, it.view.id))
+            cells.map(move |(_, cell)| (cell.id, *view))
         }
-        let owners = BTreeMap::from_iter(changed.iter().flat_map(|(_, it)| cells(it)));
+        let owners = BTreeMap::from_iter(changed.iter().copied().flat_map(cells));
         let has_one_owner = |(cell, view)| owners.get(&cell).is_none_or(|it| *it == view);
         self.epoch < COUNTER_LIMIT
-            && (owners.is_empty() || self.views.values().flat_map(cells).all(has_one_owner))
+            && (owners.is_empty() || self.views.iter().flat_map(cells).all(has_one_owner))
             && (self.workers.values()).all(|member| member.joined < COUNTER_LIMIT)
             && changed.into_iter().all(is_sound)
     }
@@ -92,9 +93,12 @@ impl Deployment {
         let serving_cells = self.serving().map_or(0, |grid| grid.cells.len());
         let mut sources = (self.lifecycle.build().into_iter()).flat_map(|build| &build.sources);
         self.lifecycle.allows(self.serving().is_some())
-            && sources.all(
-                |source| !matches!(source, HistorySource::Cell(cell) if *cell >= serving_cells),
-            )
+            && sources.all(|source| match source {
+                HistorySource::Cell(cell) | HistorySource::Attach { cell, .. } => {
+                    *cell < serving_cells
+                }
+                _ => true,
+            })
             && self.all_grids().all(|grid| {
                 grid.cells.len() == grid.plan.cells()
                     && grid.twins.keys().all(|index| *index < grid.cells.len())

@@ -44,9 +44,6 @@ use crate::{
 const COMMANDS_KEPT: usize = 4096;
 /// How many of their answers are remembered, so that a repeat can be given the original answer.
 const ANSWERS_KEPT: usize = 16;
-/// A logged hold expires after this many versions. A gateway that still needs it renews it much
-/// sooner.
-const HOLD_LIFETIME: Version = 256;
 
 /// The result of a [`Command`].
 pub type Answer = Result<(), SqlError>;
@@ -129,9 +126,21 @@ pub struct ControlState {
     /// The version of the messages that a leader has activated, or zero.
     #[serde(default)]
     pub messages: u8,
+    /// The numbers by which entries are applied.
+    #[serde(default)]
+    pub rules: crate::Rules,
     /// The restores that have added input partitions, oldest first.
     #[serde(default)]
     pub widenings: Vec<crate::Widening>,
+    /// How far each sink has got, by its id.
+    #[serde(default)]
+    pub(crate) sinks: Arc<BTreeMap<u64, crate::sinks::SinkPlace>>,
+    /// All that can change the views which have sinks, and yet are not prompt. Such a change ends a stride.
+    #[serde(default)]
+    pub striding_sinks: Arc<crate::Upstream>,
+    /// The versions that some sink may have to retrace, or some router to route again.
+    #[serde(default)]
+    pub(crate) trail: crate::trail::Trail,
     /// Where in the input the tables have forgotten deletions.
     pub(crate) eras: BTreeMap<ViewId, Eras>,
     /// Recent and running migrations, oldest first.
@@ -269,6 +278,9 @@ impl ControlState {
             next.change_providers();
             next.review_dependents();
         }
+        if !next.has_same_views(self) {
+            next.review_sinks();
+        }
         next.is_sound(self).then_some(next)
     }
 
@@ -332,6 +344,10 @@ impl ControlState {
             }
             Command::LogFilter(piece) => {
                 Arc::make_mut(&mut self.logged_filters).add(piece);
+                Ok(())
+            }
+            Command::SinksReached(reports) => {
+                self.note_sinks_reached(reports);
                 Ok(())
             }
             Command::Hold(gateway, hold) => {
@@ -429,6 +445,7 @@ impl ControlState {
             Change::Cut(cut) => self.cut(cut),
             Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
             Change::Messages(version) => self.messages = version,
+            Change::Rules(rules) => self.rules = rules,
             Change::DropKept(view) => self.drop_kept(view),
             Change::Checkpoints(change) => self.change_checkpoints(change),
             Change::Backpressure(backpressure) => self.backpressure = Arc::new(backpressure),
@@ -456,10 +473,13 @@ impl ControlState {
         self.extend_stride(&mut cut);
         let derived = cut.hold_for_dependents(&self.layout).min(self.last_full());
         while self.strides.pop_front_if(|it| it.0 <= derived).is_some() {}
+        self.hold_for_sinks(&mut cut);
+        self.extend_trail(&cut);
         // A cell that is behind may still have to be saved.
         let saving = self.checkpoint_attempt.as_ref().map(|(cut, _)| cut.version);
         let spent = |view: &Deployment, grid: &Grid| {
-            view.is_spent(grid, cut.settled(), &cut.hold)
+            view.is_spent(grid, cut.settled().min(cut.delivered()), &cut.hold)
+                && !(view.may_be_only_copy() && cut.owed_after.is_some_and(|it| it < grid.until))
                 && saving.is_none_or(|version| !(grid.from..=grid.until).contains(&version))
         };
         let views = self
@@ -467,16 +487,20 @@ impl ControlState {
             .views
             .values()
             .take_while(|_| cut.hold.stride.is_full());
-        let grids = views.flat_map(|view| view.grids.iter().filter(|grid| spent(view, grid)));
-        let spent = BTreeSet::from_iter(grids.map(|grid| grid.id));
-        if !spent.is_empty() {
-            for deployment in self.edit_layout().views.values_mut() {
-                deployment.grids.retain(|grid| !spent.contains(&grid.id));
-            }
+        let grids = views.flat_map(|view| {
+            view.grids
+                .iter()
+                .filter(|grid| spent(view, grid))
+                .map(|grid| (view.view.id, grid.id))
+        });
+        for (view, spent) in Vec::from_iter(grids) {
+            self.edit_layout()
+                .views
+                .edit(view, |it| it.grids.retain(|grid| grid.id != spent));
         }
         if !self.holds.is_empty() {
             Arc::make_mut(&mut self.holds)
-                .retain(|_, hold| hold.from.abs_diff(cut.version) < HOLD_LIFETIME);
+                .retain(|_, hold| hold.from.abs_diff(cut.version) < self.rules.hold_lifetime);
         }
         self.forget_cuts(&cut);
         let cut = Arc::new(cut);

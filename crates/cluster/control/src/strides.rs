@@ -1,9 +1,12 @@
 //! Lets ordinary views take several versions at once.
 //!
 //! Every view takes a *full* version. A *partial* one is taken only by the *prompt* views: the critical
-//! ones, what they read, tables, and the kept views over those. It costs the others nothing in any
+//! ones, those that have sinks, what they read, tables, and the kept views over those. It costs the others nothing in any
 //! role. A *stride* is some partial versions and the full one that ends them. The leader chooses how
 //! long strides are, and a cluster that is not busy has only full versions.
+//!
+//! Only so many views are prompt for the sake of sinks. A version that may change a further one is always
+//! full, so that no row comes and goes within its stride.
 //!
 //! # Why a view that skips versions is exact
 //!
@@ -19,9 +22,6 @@ use std::sync::{Arc, LazyLock};
 use serde::{Deserialize, Serialize};
 
 use crate::{ControlState, Cut, Version, ViewId};
-
-/// A stride has at most this many partial versions, since gateways hold all of them.
-const MAX_SKIPPED: u64 = 40;
 
 /// Which views take a version, and how their rows come.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -144,8 +144,9 @@ impl ControlState {
                 (stride.fed.as_ref().zip(open.fed.as_ref())).map(|(own, earlier)| own | earlier);
         }
         let must_end = cut.checkpoint_attempt.is_some()
-            || stride.skipped >= MAX_SKIPPED
-            || stride.prompt != *prompt;
+            || stride.skipped >= self.rules.max_skipped
+            || stride.prompt != *prompt
+            || self.striding_sinks.may_change_in(stride);
         if (stride.is_full() && open.is_some()) || (!stride.is_full() && must_end) {
             stride.takers = Takers::OthersLate;
         }

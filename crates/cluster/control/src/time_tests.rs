@@ -69,3 +69,18 @@ fn a_state_from_before_jumps_were_recorded_may_fall_once_by_any_amount() {
         assert!(state.do_jumps_explain(START) && !state.do_jumps_explain(START - 2 * DAY));
     }
 }
+
+#[test]
+fn a_jump_puts_at_stake_the_shorter_of_itself_and_the_longest_range() {
+    use skewproof_sql::Define;
+
+    let script = "CREATE STREAM s (at TIMESTAMPTZ) WITH (retention = '1 hour');
+        CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s WHERE at > now() - INTERVAL '30 days'";
+    for (days, at_stake) in [(3, 3), (365, 30)] {
+        let mut state = running();
+        Arc::make_mut(&mut state.catalog).apply_all(script).unwrap();
+        state.share(Default::default());
+        state.read_clock(START + days * DAY);
+        assert_eq!(state.micros_at_stake(&state.time.jumps[0]) / DAY, at_stake);
+    }
+}

@@ -75,7 +75,7 @@ pub const CLOCKS_AGREE_WITHIN: Duration = Duration::from_secs(1);
 pub const CLOCK_JUMP_BELIEVED_AFTER: Duration = Duration::from_secs(10);
 /// A jump of up to this much is never undone. If the clocks go back by it, versions wait for them.
 pub const SMALL_CLOCK_JUMP: Duration = Duration::from_secs(30);
-/// What it takes to undo a larger jump is kept for this much running time.
+/// What it takes to undo a larger jump is kept for at least this much running time.
 pub const CLOCK_JUMP_DOUBTED_FOR: Duration = Duration::from_secs(24 * 3600);
 /// Reads wait this long for a jump to be undone, once their gateway's clock says that it was wrong.
 pub const FALL_AWAITED_FOR: Duration = Duration::from_secs(5);
@@ -261,6 +261,9 @@ pub const LONG_TASK: Duration = Duration::from_millis(20);
 pub const NEXT_PIECE_AWAITED_FOR: Duration = Duration::from_secs(10);
 /// An attempt that outlasts its interval by this much is reported as slow.
 pub const SLOW_CHECKPOINT: Duration = Duration::from_secs(10);
+/// Under a heavy feed, no partition is moved just for balance while the newest checkpoint is this old.
+pub const BALANCING_DEFERRED: RangeInclusive<Duration> =
+    Duration::from_secs(1)..=Duration::from_secs(30);
 /// An attempt ends after this long, and the parts that are missing have failed.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(600);
 /// The longest wait after an attempt that failed, which spares a store that is down or full.
@@ -268,8 +271,6 @@ pub const CHECKPOINT_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// The time between sweeps of the checkpoint store while nothing changes, and the least between
 /// two checks of its contents.
 pub const STORE_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
-/// After a cold start, the checkpoints from before it are kept until the cluster has run for this long.
-pub const EARLIER_RUN_KEPT_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// A leader writes its reservation at least this often, which shows a clone that this cluster has gone on.
 pub const RESERVATION_RENEWED_EVERY: Duration = Duration::from_secs(600);
 /// Another cluster that writes to the same checkpoint folder counts as gone once it has written

@@ -93,8 +93,24 @@ fn clocks(old: &ControlState, new: &ControlState, lines: &mut Vec<String>) {
 
 /// Reports the views that have got into trouble, or out of it.
 fn views(old: &ControlState, new: &ControlState, lines: &mut Vec<String>) {
-    for (id, deployment) in &new.layout.views {
-        let Some(earlier) = old.layout.views.get(id) else {
+    let mut ids = BTreeSet::from_iter(new.layout.views.changed_since(&old.layout.views));
+    let is_suspended = |state: &ControlState, id| {
+        state
+            .layout
+            .views
+            .get(id)
+            .is_some_and(|it| it.suspension().is_some())
+    };
+    if ids
+        .iter()
+        .any(|id| is_suspended(old, id) != is_suspended(new, id))
+    {
+        ids.extend(new.layout.dependents().map(|it| it.view.id));
+    }
+    ids.extend(old.lagging.keys().chain(new.lagging.keys()));
+    for id in &ids {
+        let Some((earlier, deployment)) = old.layout.views.get(id).zip(new.layout.views.get(id))
+        else {
             continue;
         };
         let (name, (state, reason)) = (&deployment.view.name, new.view_state(deployment));
@@ -156,7 +172,11 @@ fn routers(old: &Layout, new: &Layout, liveness: &Liveness, lines: &mut Vec<Stri
 /// Reports the members whose copies of a view's cells have been dropped.
 fn laggards(old: &Layout, new: &Layout, lines: &mut Vec<String>) {
     let holders = |grid: &Grid| BTreeSet::from_iter(grid.copies().map(|(_, copy)| copy.worker));
-    for (id, deployment) in &new.views {
+    let changed = new.views.changed_since(&old.views);
+    for (id, deployment) in changed
+        .iter()
+        .filter_map(|id| Some((id, new.views.get(id)?)))
+    {
         let before = old.views.get(id).and_then(Deployment::serving);
         if let Some((before, after)) = before.zip(deployment.serving())
             && before.id == after.id

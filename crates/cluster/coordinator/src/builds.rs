@@ -11,17 +11,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Build, Change, Checkpoint, CheckpointChange, ControlState, Deployment, Doubt, Extent, Grid,
-    HistorySource, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject,
-    TimeChange, ViewId, WorkerId,
+    Build, Change, CheckpointChange, ControlState, Deployment, Doubt, Extent, Grid, HistorySource,
+    LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, TimeChange, ViewId,
+    WorkerId,
 };
-use skewproof_hypercube::{CellIndex, Plan, Proposal};
-use skewproof_join::{cells_to_rebuild, join_graph};
+use skewproof_hypercube::{CellIndex, Proposal};
+use skewproof_join::cells_to_rebuild;
 use skewproof_net::{Outcome, SourceReport};
 use skewproof_query::View;
 
 use crate::liveness::Liveness;
 use crate::placement::CellCounts;
+use crate::restores::{NewCells, from_checkpoint, needed_manifests};
 use crate::suspects::Suspects;
 use crate::twins;
 
@@ -49,27 +50,23 @@ pub fn conclude(
     };
     let whole = (deployment.serving()).filter(|grid| state.layout.is_whole(grid));
     let is_recovering = matches!(deployment.lifecycle, Lifecycle::Recovering(_));
-    // A worker also stops being suspect when the threshold is raised because other workers were
-    // slow. That does not show that this one is alive, so require a recent heartbeat.
-    let is_heard = |cell: &Placement| {
-        let member = state.layout.workers.get(&cell.worker);
-        member.is_some_and(|member| liveness.is_on_time(&member.node))
-    };
-    let is_needless = |grid: &Grid| {
-        let mut places = grid.cells.iter().zip(&build.grid.cells);
-        !suspects.hold_part_of(grid) && places.all(|(old, new)| old.id == new.id || is_heard(old))
-    };
-    let has_new_cells = build.grid.cells.iter().any(|cell| build.is_new(cell));
-    if is_recovering && has_new_cells && whole.is_some_and(is_needless) {
+    if is_recovering
+        && whole.is_some_and(|grid| is_needless(state, liveness, suspects, (grid, build)))
+    {
         return vec![abort("their workers have been heard again")];
     }
+    let is_moving = matches!(deployment.lifecycle, Lifecycle::Migrating(_));
     let (mut total, mut takeovers) = (Some(0), Vec::new());
     for (index, source) in build.sources.iter().enumerate() {
         let node = match source {
             HistorySource::Cell(cell) => (deployment.serving())
                 .and_then(|grid| state.layout.workers.get(&grid.cells.get(*cell)?.worker))
                 .map(|member| &member.node),
-            HistorySource::Checkpoint { worker, .. } => {
+            // Its cell has been left for the next recovery.
+            HistorySource::Attach { cell, .. } if !build.is_new(&build.grid.cells[*cell]) => {
+                continue;
+            }
+            HistorySource::Checkpoint { worker, .. } | HistorySource::Attach { worker, .. } => {
                 state.layout.workers.get(worker).map(|member| &member.node)
             }
             // A later build will replace whatever these have delivered.
@@ -78,9 +75,8 @@ pub fn conclude(
                 Some(router)
             }
         };
-        let reports = node.and_then(|node| liveness.report(node)).into_iter();
-        let mut reports = reports.flat_map(|report| &report.sources);
-        let report = reports.find(|report| (report.grid, report.source) == (build.grid.id, index));
+        let reports = node.map_or(&[][..], |it| liveness.sources_of(it, build.grid.id));
+        let report = reports.iter().find(|it| it.source == index);
         match report.map(|report| &report.outcome) {
             Some(Outcome::Delivered { bytes }) => {
                 total = total.map(|total| bytes.saturating_add(total))
@@ -92,6 +88,9 @@ pub fn conclude(
             }) => {
                 let discard = CheckpointChange::Discard(*subject, *checkpoint, why.clone());
                 return vec![Change::Checkpoints(discard), abort(why)];
+            }
+            Some(Outcome::AwaitingStore) if is_moving => {
+                return vec![abort("the checkpoint store does not answer")];
             }
             Some(Outcome::AwaitingStore) if is_replay_worthwhile(state, deployment, build) => {
                 let subject = Subject::View(view);
@@ -126,6 +125,25 @@ pub fn conclude(
     total.map_or(takeovers, |bytes| vec![Change::FinishBuild { view, bytes }])
 }
 
+/// Whether the workers of all the cells that a recovery would replace in `grid` have been heard again.
+fn is_needless(
+    state: &ControlState,
+    liveness: &Liveness,
+    suspects: &Suspects,
+    (grid, build): (&Grid, &Build),
+) -> bool {
+    // A worker also stops being suspect when the threshold is raised because other workers were
+    // slow. That does not show that this one is alive, so require a recent heartbeat.
+    let is_heard = |cell: &Placement| {
+        let member = state.layout.workers.get(&cell.worker);
+        member.is_some_and(|member| liveness.is_on_time(&member.node))
+    };
+    let mut places = grid.cells.iter().zip(&build.grid.cells);
+    build.grid.cells.iter().any(|cell| build.is_new(cell))
+        && !suspects.hold_part_of(grid)
+        && places.all(|(old, new)| old.id == new.id || is_heard(old))
+}
+
 /// A node that holds up `build` because it lacks the store, and that a new build would do without.
 /// Its source cannot be taken over, since it is alive and may already have filled its own cell in part.
 pub fn reader_to_replace<'a>(
@@ -140,10 +158,12 @@ pub fn reader_to_replace<'a>(
         .enumerate()
         .find_map(|(index, source)| {
             let (node, is_passed_over) = match source {
-                HistorySource::Checkpoint { worker, .. } => (
-                    &state.layout.workers.get(worker)?.node,
-                    !loads.is_usable(*worker),
-                ),
+                HistorySource::Checkpoint { worker, .. } | HistorySource::Attach { worker, .. } => {
+                    (
+                        &state.layout.workers.get(worker)?.node,
+                        !loads.is_usable(*worker),
+                    )
+                }
                 HistorySource::Replay {
                     router, partition, ..
                 } => {
@@ -195,7 +215,7 @@ fn has_reader_to_spare(state: &ControlState, source: &Deployment) -> bool {
     let is_built = |it: &&Deployment| source.emptied_at > 0 && it.serving().is_some();
     // A view reads only older ones.
     let newer = state.layout.views.range(source.view.id..).map(|(_, it)| it);
-    let readers = newer.filter(|it| it.view.reads_views() && (is_built(it) || is_only_record(it)));
+    let readers = newer.filter(|it| it.reads_views() && (is_built(it) || is_only_record(it)));
     let mut read = readers.flat_map(|it| state.layout.all_sources(it));
     let is_resumed = source.serving().is_none() && !state.lagging.contains_key(&source.view.id);
     is_resumed && !source.is_never_suspended() && read.any(|it| it.view.id == source.view.id)
@@ -224,7 +244,9 @@ fn take_over(
 ) -> Option<Change> {
     let mut source = build.sources[index].clone();
     match &mut source {
-        HistorySource::Cell(_) | HistorySource::Views { .. } => return None,
+        HistorySource::Cell(_) | HistorySource::Views { .. } | HistorySource::Attach { .. } => {
+            return None;
+        }
         HistorySource::Replay {
             router, partition, ..
         } => {
@@ -243,8 +265,9 @@ fn take_over(
             // Most of what the lost worker was reading was for its own cell, which has gone too.
             let mut kept = state.checkpoints.of(Subject::View(view.id));
             if let Some(checkpoint) = kept.find(|it| it.version == *version) {
+                let attached = Vec::from_iter(build.attached().map(|(cell, _)| cell));
                 let needed = BTreeMap::from_iter(
-                    needed_manifests(checkpoint, view, &build.grid.plan, &wanted)
+                    needed_manifests(checkpoint, view, &build.grid.plan, (&wanted, &attached))
                         .map(|(_, manifest)| manifest),
                 );
                 let still_needed = |(it, _): &(Extent, _)| Some((*it, needed.get(it)?.clone()));
@@ -274,7 +297,12 @@ pub fn backfill(
         .into_iter()
         .map(Some)
         .collect();
-    let sources = history(state, loads, view, &plan, &workers)?;
+    let new = NewCells {
+        plan: &plan,
+        workers: &workers,
+        may_attach: false,
+    };
+    let sources = history(state, loads, view, new)?;
     Some(Change::StartBuild {
         view,
         plan: Some(Arc::new(plan)),
@@ -300,8 +328,19 @@ pub fn recover(
     };
     let survivors = Vec::from_iter(grid.cells.iter().enumerate().map(survivor));
     let workers = changed(grid, loads.fill(survivors)?);
-    let sources = history(state, loads, view, &grid.plan, &workers)?;
-    let reason = format!("recovering {} lost cells", workers.iter().flatten().count());
+    let new = NewCells {
+        plan: &grid.plan,
+        workers: &workers,
+        may_attach: true,
+    };
+    let sources = history(state, loads, view, new)?;
+    let lost = workers.iter().flatten().count();
+    let reason = match count_attached(&sources) {
+        0 => format!("recovering {lost} lost cells"),
+        attached => {
+            format!("recovering {lost} lost cells, {attached} with their frozen rows attached")
+        }
+    };
     Some(Change::StartBuild {
         view,
         plan: None,
@@ -341,13 +380,26 @@ pub enum Scope {
 /// Starts a migration: new cells that are filled from the old ones. They are for a new plan, such as
 /// one that splits a hot key.
 pub fn migrate(
+    state: &ControlState,
     loads: &mut CellCounts,
     definition: &View,
     old: &Grid,
     Proposal { plan, reason }: Proposal,
     scope: Scope,
 ) -> Option<Change> {
-    let places = loads.spread(plan.cells(), Some(old))?;
+    // Cells with frozen rows are left for `even_out`, which can move them without joining them again.
+    let saved = state.checkpoints.newest(Subject::View(definition.id));
+    let has_frozen_rows = saved.is_some_and(|it| !it.views[&definition.id].attachable.is_empty());
+    let places = match has_frozen_rows && old.plan.has_shape_of(&plan) && scope != Scope::Whole {
+        true => {
+            let staying = old
+                .cells
+                .iter()
+                .map(|it| Some(it.worker).filter(|it| loads.is_usable(*it)));
+            loads.fill(staying.collect())?
+        }
+        false => loads.spread(plan.cells(), Some(old))?,
+    };
     let (view, disturbed) = (definition.id, old.plan.disturbed_by(&plan));
     let rebuilt = match scope {
         Scope::Least => cells_to_rebuild(definition, &old.plan, &plan),
@@ -373,8 +425,13 @@ pub fn migrate(
 }
 
 /// Whether some cell would delay a version for longer than `limit` while inserting the rows that it
-/// gains in `build`.
+/// gains in `build`. The limit grows by the age of the input's backlog: workers that have one have no
+/// spare time for a rebuild, which would hold the input up for far longer.
 pub fn repartitions_too_much(liveness: &Liveness, build: &Build, limit: Duration) -> bool {
+    let gateways = liveness.all().filter(|(node, _)| liveness.is_on_time(node));
+    let lags = gateways.filter_map(|(_, heard)| Some(heard.report.admission.as_ref()?.lag_seconds));
+    let backlog = Duration::try_from_secs_f64(lags.fold(0.0, f64::max)).unwrap_or_default();
+    let limit = limit.saturating_add(backlog);
     let work = liveness.all().flat_map(|(_, heard)| &heard.report.views);
     work.filter_map(|work| work.repartition)
         .any(|(plan, time)| plan == build.grid.id && time > limit)
@@ -382,7 +439,12 @@ pub fn repartitions_too_much(liveness: &Liveness, build: &Build, limit: Duration
 
 /// Moves the cells that are on a draining worker, or that share one while another is free. It also
 /// adds, moves and removes second copies, so that each cell has as many as the view's options say.
-pub fn even_out(loads: &mut CellCounts, view: ViewId, grid: &Grid) -> Option<Change> {
+pub fn even_out(
+    state: &ControlState,
+    loads: &mut CellCounts,
+    view: ViewId,
+    grid: &Grid,
+) -> Option<Change> {
     let mut places = loads.spread(grid.cells.len(), Some(grid))?;
     let mut moves_left = MIN_MOVES_AT_ONCE.max(grid.cells.len() / CELLS_FOR_EACH_MOVE);
     for (place, cell) in places.iter_mut().zip(&grid.cells) {
@@ -398,7 +460,15 @@ pub fn even_out(loads: &mut CellCounts, view: ViewId, grid: &Grid) -> Option<Cha
     let workers = changed(grid, places);
     let is_new_twin = |index: &usize| matches!(twins.get(index), Some(Some(_)));
     let sources = (0..workers.len()).filter(|at| workers[*at].is_some() || is_new_twin(at));
-    let sources = Vec::from_iter(sources.map(HistorySource::Cell));
+    let mut sources = Vec::from_iter(sources.map(HistorySource::Cell));
+    if twins.values().all(Option::is_none)
+        && let Some(attaching) = by_attaching(state, loads, view, (grid, &workers))
+    {
+        // A view is not saved while a build reads its checkpoint, so it must not miss two in a row.
+        let saved = |subject| state.checkpoints.newest_version(subject);
+        sources =
+            (saved(Subject::View(view)) == saved(Subject::Partitions)).then_some(attaching)?;
+    }
     let (moved, copied) = (workers.iter().flatten(), twins.values().flatten());
     let reason = match (moved.count(), copied.count()) {
         (0, 0) if twins.len() == grid.twins.len() => return None,
@@ -417,6 +487,38 @@ pub fn even_out(loads: &mut CellCounts, view: ViewId, grid: &Grid) -> Option<Cha
     })
 }
 
+/// The sources that move cells as a recovery would, if all can be attached. An export would have all their frozen
+/// rows joined again.
+fn by_attaching(
+    state: &ControlState,
+    loads: &CellCounts,
+    view: ViewId,
+    (grid, workers): (&Grid, &[Option<WorkerId>]),
+) -> Option<Vec<HistorySource>> {
+    let saved = &state.checkpoints.trusted(Subject::View(view))?.views[&view];
+    let mut moved = (0..workers.len())
+        .filter(|at| workers[*at].is_some())
+        .peekable();
+    let can_attach = moved.peek().is_some()
+        && moved.all(|cell| saved.attachable.contains(&cell))
+        && state.checkpoints.is_healthy()
+        && !state.lagging.contains_key(&view);
+    let new = NewCells {
+        plan: &grid.plan,
+        workers,
+        may_attach: true,
+    };
+    let sources = can_attach.then(|| history(state, loads, view, new))??;
+    (count_attached(&sources) == workers.iter().flatten().count()).then_some(sources)
+}
+
+fn count_attached(sources: &[HistorySource]) -> usize {
+    sources
+        .iter()
+        .filter(|it| matches!(it, HistorySource::Attach { .. }))
+        .count()
+}
+
 fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {
     let cells = grid.cells.iter().zip(workers);
     cells
@@ -424,18 +526,17 @@ fn changed(grid: &Grid, workers: Vec<WorkerId>) -> Vec<Option<WorkerId>> {
         .collect()
 }
 
-/// The sources for all of `view`'s history, for the cells of `plan` for which `workers` names a worker.
+/// The sources for all of `view`'s history.
 fn history(
     state: &ControlState,
     loads: &CellCounts,
     view: ViewId,
-    plan: &Plan,
-    workers: &[Option<WorkerId>],
+    new: NewCells<'_>,
 ) -> Option<Vec<HistorySource>> {
     let mut sources = from_views(state, view)?;
     let definition = &state.layout.views.get(&view)?.view;
     if definition.logged_streams().next().is_some() {
-        sources.extend(from_checkpoint_and_log(state, loads, view, plan, workers)?);
+        sources.extend(from_checkpoint_and_log(state, loads, view, new)?);
     }
     Some(sources)
 }
@@ -447,7 +548,7 @@ fn from_views(state: &ControlState, view: ViewId) -> Option<Vec<HistorySource>> 
     // An interrupted cell may still gain rows at its grid's first version, and a resync would not
     // replace those.
     let is_settled = |grid: &Grid| !grid.is_interrupted() || grid.from <= state.head();
-    if !(deployment.view.reads_views()
+    if !(deployment.reads_views()
         && deployment.serving().is_none_or(is_settled)
         && layout.sources_are_readable(deployment, state.head()))
     {
@@ -462,14 +563,12 @@ fn from_views(state: &ControlState, view: ViewId) -> Option<Vec<HistorySource>> 
 }
 
 /// The sources for `view`'s logged records up to the newest version: its newest checkpoint, if it has one,
-/// and a replay of the input since then. They supply the cells of `plan` for which `workers` names
-/// a worker.
+/// and a replay of the input since then.
 fn from_checkpoint_and_log(
     state: &ControlState,
     loads: &CellCounts,
     view: ViewId,
-    plan: &Plan,
-    workers: &[Option<WorkerId>],
+    new: NewCells<'_>,
 ) -> Option<Vec<HistorySource>> {
     let routers: Vec<&Node> = state
         .layout
@@ -523,79 +622,7 @@ fn from_checkpoint_and_log(
     };
     let mut sources: Vec<_> = (0..).zip(&routers).map(replay).collect();
     if let Some(checkpoint) = checkpoint {
-        sources.extend(from_checkpoint(
-            checkpoint, loads, definition, plan, workers,
-        ));
+        sources.extend(from_checkpoint(checkpoint, loads, definition, new));
     }
     Some(sources)
-}
-
-/// Assigns a reader to each saved cell that may own rows for the new cells. If there is a new cell
-/// at the same index, its worker reads it, since it needs most of the rows. The others hold only a few,
-/// but after a change of plan they may be most of the checkpoint. So they go round-robin to all the
-/// workers, starting with those that have no cell to fill.
-fn from_checkpoint(
-    checkpoint: &Checkpoint,
-    loads: &CellCounts,
-    view: &View,
-    plan: &Plan,
-    workers: &[Option<WorkerId>],
-) -> impl Iterator<Item = HistorySource> {
-    let wanted: Vec<CellIndex> = (0..workers.len())
-        .filter(|at| workers[*at].is_some())
-        .collect();
-    let (filling, mut readers) = (
-        BTreeSet::from_iter(workers.iter().flatten()),
-        loads.by_turns(),
-    );
-    readers.sort_by_key(|worker| filling.contains(worker));
-    let mut in_turn = readers.into_iter().cycle();
-    let mut by_worker: BTreeMap<WorkerId, Vec<_>> = BTreeMap::new();
-    for (cell, manifest) in needed_manifests(checkpoint, view, plan, &wanted) {
-        let in_place = workers.get(cell).copied().flatten();
-        if let Some(worker) = in_place.or_else(|| in_turn.next()) {
-            by_worker.entry(worker).or_default().push(manifest);
-        }
-    }
-    (by_worker.into_iter()).map(|(worker, manifests)| HistorySource::Checkpoint {
-        worker,
-        version: checkpoint.version,
-        manifests,
-        saved_by: checkpoint.views[&view.id].saved_by.clone(),
-    })
-}
-
-/// The saved cells that may own rows for the `wanted` cells of `plan`. Each comes with its manifest,
-/// and with the aliases that such rows may belong to.
-fn needed_manifests(
-    checkpoint: &Checkpoint,
-    view: &View,
-    plan: &Plan,
-    wanted: &[CellIndex],
-) -> impl Iterator<Item = (CellIndex, (Extent, Vec<usize>))> {
-    let (saved, graph) = (&checkpoint.views[&view.id], join_graph(view));
-    let owners = |alias| saved.plan.owners(&graph, alias, plan, wanted);
-    let owners: Vec<_> = match &saved.saved_by {
-        None => (0..graph.aliases.len()).map(owners).collect(),
-        // The saved plan is over another view's variables, so any cell may have rows.
-        Some(donor) => {
-            let bequests = view.inheritance_from(donor);
-            let is_read = |alias| {
-                bequests
-                    .as_ref()
-                    .is_none_or(|all| all.values().any(|it| it.alias == alias))
-            };
-            let aliases = 0..donor.aliases.len();
-            aliases
-                .map(|it| vec![is_read(it); saved.manifests.len()])
-                .collect()
-        }
-    };
-    (saved.manifests.iter().enumerate()).filter_map(move |(cell, manifest)| {
-        let view = saved.saved_by.as_deref().unwrap_or(view);
-        let is_saved = |alias: &usize| !view.aliases[*alias].stream.is_signed;
-        let aliases = (0..owners.len()).filter(is_saved);
-        let aliases = Vec::from_iter(aliases.filter(|alias| owners[*alias][cell]));
-        (!aliases.is_empty()).then_some((cell, (*manifest, aliases)))
-    })
 }

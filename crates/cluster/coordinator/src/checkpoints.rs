@@ -16,6 +16,8 @@ use crate::liveness::Liveness;
 
 /// After this many attempts in a row have been given up, the next is spared where possible.
 const INTERRUPTIONS_ALLOWED: u32 = 2;
+/// With more input than this between two checkpoints, reading it again holds versions up noticeably.
+const MUCH_INPUT_BYTES: u64 = 128 << 20;
 
 /// The timing of checkpoint attempts, as this coordinator has observed it. Times are on the clock
 /// of [`Liveness`].
@@ -66,6 +68,20 @@ impl CheckpointSchedule {
         self.interruptions >= INTERRUPTIONS_ALLOWED && now - self.started_at < patience
     }
 
+    /// Whether partitions should stay with working routers until the next checkpoint. A router reads a
+    /// new partition from the newest one while versions wait, so that costs least when one has just ended.
+    pub fn defers_balancing(&self, state: &ControlState, now: Duration) -> bool {
+        let newest_first = state.checkpoints.all().iter().rev();
+        let mut totals = newest_first.map(|it| it.input_bytes.values().sum::<u64>());
+        let (newest, before) = (totals.next().unwrap_or(0), totals.next().unwrap_or(0));
+        self.awaits_checkpoint(newest.saturating_sub(before), now)
+    }
+
+    fn awaits_checkpoint(&self, bytes_between: u64, now: Duration) -> bool {
+        bytes_between > MUCH_INPUT_BYTES
+            && timing::BALANCING_DEFERRED.contains(&(now - self.saved_at))
+    }
+
     /// Keeps the janitor's findings for the next decision. If they never reach the log, its next
     /// pass finds them again.
     pub fn note_findings(&mut self, findings: Findings) {
@@ -103,6 +119,11 @@ impl CheckpointSchedule {
         changes.extend(self.review_archiving(state, liveness));
         let not_archived = self.not_archived.as_ref().map(|(why, _)| why.clone());
         changes.append(&mut self.findings);
+        if self.store_trouble.is_some() != state.checkpoints.is_store_unchecked {
+            changes.push(CheckpointChange::StoreUnchecked(
+                self.store_trouble.is_some(),
+            ));
+        }
         let limit = interval + timing::SLOW_CHECKPOINT;
         let slow = || format!("a checkpoint has been running for more than {limit:?}");
         let unread = || (liveness.store_access).trouble(liveness.now, |it| !liveness.is_dead(it));
@@ -146,6 +167,15 @@ impl CheckpointSchedule {
     }
 }
 
+/// Whether `change` may leave the workers with the only copy of some view.
+pub fn is_bad_news(change: &CheckpointChange) -> bool {
+    use CheckpointChange::{ArchiveDamaged, Discard, Distrust, Fail, StoreUnchecked};
+    matches!(
+        change,
+        Fail(_) | Discard(..) | Distrust(..) | ArchiveDamaged | StoreUnchecked(true)
+    )
+}
+
 /// The time over which an attempt's work is spread. A longer one would leave a recovery more to replay.
 fn spread(interval: Duration) -> Duration {
     interval / 2
@@ -165,7 +195,12 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
             && layout.needs_checkpoints(deployment.view.id)
             && !state.lagging.contains_key(&deployment.view.id)
             && !deployment.is_stopped()
-            && !sources.any(|source| matches!(source, HistorySource::Checkpoint { .. }))
+            && !sources.any(|source| {
+                matches!(
+                    source,
+                    HistorySource::Checkpoint { .. } | HistorySource::Attach { .. }
+                )
+            })
     };
     let base = |view| Some(checkpoints.trusted(Subject::View(view))?.version);
     let views = layout.views.iter().filter(|(_, view)| can_save(view));
@@ -239,12 +274,18 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
             views.insert(*id, base.clone());
             continue;
         }
+        let is_attachable =
+            |index: &usize| match reports.get(&CheckpointPart::Cell(grid.cells[*index].id)) {
+                Some(saved) => saved.is_attachable,
+                None => base.is_some_and(|it| it.attachable.contains(index)),
+            };
         match gather(grid.cells.iter().enumerate().map(of_cell).collect())? {
             Ok(cells) => {
                 let saved = ViewCheckpoint {
                     saved_by: None,
                     plan: grid.plan.clone(),
                     manifests: cells.iter().map(|(manifest, _)| *manifest).collect(),
+                    attachable: (0..cells.len()).filter(is_attachable).collect(),
                     bytes: (cells.iter()).fold(0, |sum, (_, bytes)| bytes.saturating_add(sum)),
                 };
                 views.insert(*id, Arc::new(saved));
@@ -346,6 +387,15 @@ mod tests {
         assert!(!schedule.needs_calm(at(26), interval));
         schedule.note(None, Some(3), at(5));
         assert!(!schedule.needs_calm(at(5), interval));
+    }
+
+    #[test]
+    fn a_heavy_feed_is_balanced_just_after_a_checkpoint_or_when_none_comes() {
+        let (at, mut schedule) = (Duration::from_secs, CheckpointSchedule::default());
+        schedule.note(None, Some(1), at(100));
+        let waits = |bytes| [100, 105, 140].map(|now| schedule.awaits_checkpoint(bytes, at(now)));
+        assert_eq!(waits(2 * MUCH_INPUT_BYTES), [false, true, false]);
+        assert_eq!(waits(MUCH_INPUT_BYTES / 2), [false; 3]);
     }
 
     #[test]

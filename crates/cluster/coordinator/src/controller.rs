@@ -257,7 +257,7 @@ impl ViewController {
         let layout = &review.state.layout;
         layout.suspended_source(&layout.views[&self.view])?;
         (review.stability.since_change >= timing::STABLE_BEFORE_PLANNING)
-            .then(|| builds::even_out(&mut review.loads, self.view, grid))?
+            .then(|| builds::even_out(review.state, &mut review.loads, self.view, grid))?
     }
 
     /// A backfill under the view's first fitted plan, once there is one to replace `grid`'s guess.
@@ -374,6 +374,12 @@ impl ViewController {
         {
             return None;
         }
+        let mut work = (review.liveness.all()).flat_map(|(_, heard)| &heard.report.views);
+        if work.any(|it| it.view == self.view && it.frozen_bytes > 0)
+            && self.planner.drops_as_too_large(&build.grid.plan)
+        {
+            return Some(vec![self.abort("too many frozen rows would move")]);
+        }
         let migration = (review.state.migrations.iter()).rfind(|(id, _)| *id == self.view);
         let proposal = Proposal {
             plan: Plan::clone(&build.grid.plan),
@@ -455,8 +461,10 @@ impl ViewController {
             &review.state.layout.views[&self.view].view,
         );
         match proposal {
-            Some((proposal, scope)) => builds::migrate(loads, view, grid, proposal, scope),
-            None => may_plan.then(|| builds::even_out(loads, self.view, grid))?,
+            Some((proposal, scope)) => {
+                builds::migrate(review.state, loads, view, grid, proposal, scope)
+            }
+            None => may_plan.then(|| builds::even_out(review.state, loads, self.view, grid))?,
         }
     }
 
@@ -484,6 +492,9 @@ impl ViewController {
             workers: self.within_width(review, workers, |width| width.review(&cells, now)),
             cells: &cells,
         };
+        if situation.workers == 1 && grid.cells.len() == 1 {
+            return None;
+        }
         let now_ms = now.as_millis() as u64;
         if is_refused && let Some(proposal) = self.planner.propose_for_memory(now_ms, &situation) {
             return Some((proposal, Scope::Disturbed));

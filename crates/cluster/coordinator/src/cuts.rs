@@ -59,7 +59,7 @@ pub fn default_interval(state: &ControlState) -> Duration {
     let (layout, routers) = (&state.layout, state.layout.routers().min(4));
     let (mut derived_messages, mut versions_behind) = (0, 0);
     // A kept view that falls behind is given up instead.
-    for dependent in framed(state).filter(|it| !is_kept(it.view.id) && it.view.reads_views()) {
+    for dependent in framed(state).filter(|it| !is_kept(it.view.id) && it.reads_views()) {
         let through = state.derived_through(dependent.view.id);
         if let Some((through, grid)) = through.zip(dependent.serving()) {
             let sources = dependent.view.sources().into_iter();
@@ -149,11 +149,12 @@ pub fn has_input(state: &ControlState, reported: &[Position]) -> bool {
 fn would_end_drain(state: &ControlState, last: &Cut) -> bool {
     let layout = &state.layout;
     let is_draining = |id| layout.workers.get(&id).is_some_and(|it| it.draining);
-    (layout.views.values().flat_map(|view| &view.grids))
-        .filter(|grid| {
-            (grid.until..grid.until.saturating_add(2 * HOLD_SLACK)).contains(&last.version)
-        })
-        .any(|grid| grid.copies().any(|(_, copy)| is_draining(copy.worker)))
+    layout.workers.values().any(|it| it.draining)
+        && (layout.views.values().flat_map(|view| &view.grids))
+            .filter(|grid| {
+                (grid.until..grid.until.saturating_add(2 * HOLD_SLACK)).contains(&last.version)
+            })
+            .any(|grid| grid.copies().any(|(_, copy)| is_draining(copy.worker)))
 }
 
 /// Whether a cut would tell the routers that more input has been applied. A router that has used up
@@ -268,7 +269,7 @@ pub fn add_dependents(cut: &mut Cut, state: &ControlState, liveness: &Liveness) 
     };
     (cut.dependents, cut.other_dependents) = (last.dependents.clone(), last.other_dependents);
     if !cut.hold.stride.is_full() && cut.other_dependents > 0 {
-        let framed = framed(state).filter(|it| it.view.reads_views());
+        let framed = framed(state).filter(|it| it.reads_views());
         return cut.dependents.extend(framed.map(applied));
     }
     let all = Vec::from_iter(layout.dependents().map(applied));

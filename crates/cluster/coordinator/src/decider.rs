@@ -30,7 +30,7 @@ pub struct Decider {
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
     pub striding: Striding,
-    lag: LagMonitor,
+    pub lag: LagMonitor,
     activation: crate::activation::Activation,
     /// When the next cut was due, at the last [`Self::time_limit`].
     cut_due_at: Duration,
@@ -179,6 +179,8 @@ impl Decider {
         let mut changes = if review { self.review() } else { Vec::new() };
         if review && changes.is_empty() {
             changes.extend(self.activation.review(&self.state, &self.liveness));
+            let rules = self.policy.rules;
+            changes.extend((self.state.rules != rules).then_some(Change::Rules(rules)));
         }
         if now >= self.next_cut_at()
             && self.hears_a_router()
@@ -198,6 +200,7 @@ impl Decider {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
             self.last.cut = now;
+            cut.owed_after = self.lag.lost_rows.owed_after.or(self.state.owed_after());
             cuts::add_dependents(&mut cut, &self.state, &self.liveness);
             changes.extend(self.lag.outrun_again(&self.state, &cut));
             let endings = endings::changes(&self.state, cut.version);
@@ -234,7 +237,8 @@ impl Decider {
             .policy
             .cut_interval
             .unwrap_or_else(|| cuts::default_interval(&self.state));
-        self.last.cut + cuts::interval(&self.state, &self.liveness, &self.positions, busy)
+        let interval = cuts::interval(&self.state, &self.liveness, &self.positions, busy);
+        (self.last.cut + interval).max(self.striding.earliest_cut(&self.state, &self.policy))
     }
 
     fn hears_a_router(&self) -> bool {
@@ -291,9 +295,12 @@ impl Decider {
         if !evictions.is_empty() {
             return evictions;
         }
-        let needs_calm = (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval);
+        let restraint = membership::Restraint {
+            needs_calm: (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval),
+            defers_balancing: self.schedule.defers_balancing(state, liveness.now),
+        };
         let mut changes =
-            membership::changes(&state.layout, liveness, self.positions.len(), needs_calm);
+            membership::changes(&state.layout, liveness, self.positions.len(), restraint);
         let members = state.layout.workers.len().min(1000) as u32;
         if liveness.now < self.last.admission + timing::ADMISSION_SPACING * members {
             changes.retain(|change| !matches!(change, Change::Admit(_)));
@@ -316,6 +323,7 @@ impl Decider {
         changes.extend(jumps::acceptance(state, liveness, &self.policy));
         let interval = self.policy.checkpoint_interval;
         let checkpoints = self.schedule.changes(&self.state, &self.liveness, interval);
+        let has_bad_news = checkpoints.iter().any(checkpoints::is_bad_news);
         changes.extend(checkpoints.into_iter().map(Change::Checkpoints));
         let stability = Stability {
             since_change: self.liveness.now - self.last.membership_change,
@@ -328,7 +336,10 @@ impl Decider {
         self.striding.is_awaited |= awaits_full;
         let (state, liveness) = (&self.state, &self.liveness);
         let remedy = |view, full: &str| self.views.remedy(view, &state.layout, liveness, full);
-        changes.extend(self.lag.changes(state, liveness, &self.policy, remedy));
+        // Once that is in the state, some view may have to keep its cells.
+        if !has_bad_news {
+            changes.extend(self.lag.changes(state, liveness, &self.policy, remedy));
+        }
         changes
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skewproof_control::{
     Change, Checkpoint, CheckpointChange, ControlState, Decision, Entry, Member, Node, Position,
-    Role, STORED, ViewCheckpoint, ViewId, timing,
+    Role, Rules, STORED, ViewCheckpoint, ViewId, timing,
 };
 use skewproof_hypercube::{StoredCell, StoredRows};
 use skewproof_join::join_graph;
@@ -78,6 +78,7 @@ fn save(state: &mut ControlState, view: ViewId) {
         saved_by: None,
         plan: grid.plan.clone(),
         manifests: vec![skewproof_control::Extent::from(blob); grid.cells.len()],
+        attachable: Default::default(),
         bytes: 0,
     };
     let cut = state.cuts.back().expect("there is a version");
@@ -108,6 +109,16 @@ fn save(state: &mut ControlState, view: ViewId) {
 
 /// The same for a dependent with this query, and the reason that it is left with.
 fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, String) {
+    outrun_under(Rules::default(), query, has_large_statements, most).0
+}
+
+/// The same under a leader with these rules, and the state of a node that knows only what was logged.
+fn outrun_under(
+    rules: Rules,
+    query: &str,
+    has_large_statements: bool,
+    most: usize,
+) -> ((usize, String), ControlState) {
     let mut state = ControlState::default();
     let definitions = [
         "CREATE STREAM s (k INT) WITH (retention = '1 minute')",
@@ -122,6 +133,7 @@ fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, Strin
     let policy = Policy {
         cut_interval: Some(STEP),
         suspend_after: Duration::from_secs(3600),
+        rules,
         ..Policy::default()
     };
     let mut decider = Decider::new(node(Role::Coordinator), policy, 1);
@@ -154,10 +166,31 @@ fn outrun(query: &str, has_large_statements: bool, most: usize) -> (usize, Strin
         detachments.dedup();
         if detachments.len() == most || !state.layout.views[&stuck].lifecycle.is_active() {
             let (_, reason) = state.view_state(&state.layout.views[&stuck]);
-            return (detachments.len(), reason.unwrap_or_default().into());
+            return (
+                (detachments.len(), reason.unwrap_or_default().into()),
+                state,
+            );
         }
     }
     panic!("it is at version {}, after {detachments:?}", state.head());
+}
+
+#[test]
+fn every_node_goes_by_the_rules_that_the_leader_has_logged() {
+    for max_dependent_lag in [300, 2000] {
+        let rules = Rules {
+            max_dependent_lag,
+            ..Rules::default()
+        };
+        let (_, state) = outrun_under(rules, "SELECT sum(n) FROM source", true, 1);
+        assert!(
+            (max_dependent_lag..2 * max_dependent_lag + 300).contains(&state.head()),
+            "{}",
+            state.head()
+        );
+        let snapshot: ControlState = STORED.decode(&STORED.encode(&state)).unwrap();
+        assert_eq!(snapshot.rules, rules);
+    }
 }
 
 #[test]

@@ -61,7 +61,15 @@ impl Gauges {
                     },
                 ))
             };
-            self.by_worker = layout.workers.iter().filter_map(sample).collect();
+            let grids = layout
+                .views
+                .get(&view)
+                .into_iter()
+                .flat_map(|it| it.all_grids());
+            let holders = grids
+                .flat_map(Grid::copies)
+                .filter_map(|(_, it)| layout.workers.get_key_value(&it.worker));
+            self.by_worker = holders.filter_map(sample).collect();
             self.sampled_at = liveness.now;
         }
         let gauges = grid

@@ -36,8 +36,9 @@ pub fn acceptance(state: &ControlState, liveness: &Liveness, policy: &Policy) ->
         false => policy.hold_input_bytes / 2,
     };
     let age_micros = state.clock_micros.saturating_sub(oldest.at_micros);
-    let is_due = age_micros >= timing::CLOCK_JUMP_DOUBTED_FOR.as_micros() as i64
-        || state.bytes_held_for(oldest) > most_bytes;
+    let has_stood = age_micros >= timing::CLOCK_JUMP_DOUBTED_FOR.as_micros() as i64
+        && age_micros >= state.micros_at_stake(oldest);
+    let is_due = has_stood || state.bytes_held_for(oldest) > most_bytes;
     is_due.then_some(Change::Time(TimeChange::Accept(oldest.after)))
 }
 

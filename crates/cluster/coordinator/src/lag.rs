@@ -10,8 +10,11 @@ use skewproof_control::{
 };
 use skewproof_net::{Setback, ViewStatus};
 
+use crate::catching_up::{CatchingUp, Progress};
 use crate::large_writes::LargeWriteGrace;
 use crate::liveness::Liveness;
+use crate::lost_rows::LostRows;
+use crate::narrowing::{self, Signs};
 use crate::overflows::Remedy;
 use crate::placement::CellCounts;
 use crate::retries::Retries;
@@ -38,6 +41,9 @@ struct Reported<'a> {
     /// What it holds on machines which are short of memory.
     scarce_bytes: u64,
     cpu_seconds: f64,
+    rows_received: u64,
+    stored_rows: u64,
+    compared_rows: u64,
     setback: Option<(Setback, &'a str)>,
     /// The oldest version whose deferred rows a worker awaits, and the oldest that a router has.
     awaited: Option<Version>,
@@ -101,11 +107,14 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             if !is_member || !is_current(deployment) {
                 continue;
             }
+            sum.rows_received = sum.rows_received.saturating_add(work.records);
+            sum.stored_rows = sum.stored_rows.saturating_add(work.stored_rows);
+            sum.compared_rows = sum.compared_rows.saturating_add(work.compared_rows);
             if work.cells > 0 {
                 lower(&mut sum.version, work.version);
             }
-            if work.awaits_rows {
-                lower(&mut sum.awaited, work.version.saturating_add(1));
+            if let Some(version) = work.awaited {
+                lower(&mut sum.awaited, version);
             }
             sum.waited = sum.waited.max((work.waited, name));
             let own_bytes = match (deployment.serving(), deployment.lifecycle.build()) {
@@ -123,7 +132,9 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
         .all()
         .any(|(_, heard)| old_versions::is_full(&heard.report));
     for (view, sum) in all.values_mut().filter(|_| are_some_full) {
-        sum.setback = (sum.setback).or_else(|| old_versions::setback(state, liveness, view));
+        if !view.may_be_only_copy() {
+            sum.setback = (sum.setback).or_else(|| old_versions::setback(state, liveness, view));
+        }
     }
     (all.into_iter().map(|(id, (_, sum))| (id, sum))).collect()
 }
@@ -171,6 +182,9 @@ pub struct LagMonitor {
     routers: Vec<Option<skewproof_control::Node>>,
     /// The versions up to this one had been delivered when a router was last replaced.
     framed_by_others: Version,
+    /// The newest version at that time.
+    head_at_new_router: Version,
+    pub lost_rows: LostRows,
     /// Since when each of these views has been far enough behind to be suspended.
     overdue: BTreeMap<ViewId, Duration>,
     /// For how long each of these views has been behind while it had the chance to catch up. A
@@ -181,6 +195,7 @@ pub struct LagMonitor {
     /// The views that had that grace at the last review.
     in_grace: BTreeSet<ViewId>,
     stuck_sharing: StuckSharing,
+    catching_up: CatchingUp,
     retries: Retries,
     /// When each of these views was last slow enough to hold up its readers.
     slow_at: BTreeMap<ViewId, Duration>,
@@ -244,7 +259,7 @@ impl LagMonitor {
         let workers =
             CellCounts::new(&state.layout, &Suspects::new(&state.layout, liveness)).workers();
         let retry = self.retries.next(state, workers, liveness.now);
-        let (mut changes, mut scarce) = (Vec::from_iter(retry), Vec::new());
+        let (mut changes, mut scarce) = (retry, Vec::new());
         let (unclaimed, mut sizes) = (std::mem::take(&mut self.unclaimed), BTreeMap::new());
         let overdue = std::mem::take(&mut self.overdue);
         self.note_routers(state);
@@ -255,22 +270,22 @@ impl LagMonitor {
         self.stuck_sharing.review(state, liveness);
         self.in_grace.clear();
         (self.slow_at).retain(|_, at| liveness.now < *at + timing::LAGGING_AFTER);
-        let views = state.layout.views.values().zip(gather(state, liveness));
+        self.catching_up.forget_dropped(&state.layout);
+        self.lost_rows.begin_review(state);
+        let gathered = gather(state, liveness);
+        let stored_rows =
+            BTreeMap::from_iter(gathered.iter().map(|(id, it)| (*id, it.stored_rows)));
+        let views = state.layout.views.values().zip(gathered);
         for (view, (id, mut reported)) in views.filter(|(view, _)| view.lifecycle.is_active()) {
             reported.has_large_write = self.large_writes.covers(id, reported.version, liveness.now);
             reported.has_new_router = self.delivery.has_new_router(liveness.now);
             reported.has_had_to_wait = self.has_had_to_wait(state, view, &reported, liveness.now);
             self.in_grace.extend(reported.has_large_write.then_some(id));
-            if !reported.has_large_write
-                && self.stuck_sharing.should_give_up(state, view)
-                && state.layout.may_suspend(view)
-            {
-                let why = "its input takes it longer than building its views by themselves would";
-                changes.push(Change::Lag(id, LagChange::Suspend(why.into())));
-                continue;
+            if let Some(applied) = reported.version.filter(|_| view.serving().is_some()) {
+                let is_deferred = reported.deferred.or(reported.awaited).is_some();
+                self.lost_rows.note(state, id, applied, is_deferred);
             }
-            if state.should_unshare(id) && state.check_rebuildable(&view.view).is_ok() {
-                changes.push(Change::Lag(id, LagChange::Unshare));
+            if self.try_another_way(state, view, &reported, &stored_rows, &mut changes) {
                 continue;
             }
             let (mut has_lost_rows, mut is_overdue) = (false, false);
@@ -289,7 +304,8 @@ impl LagMonitor {
             if let Some(version) = reported.awaited.filter(is_unclaimed) {
                 let since = *unclaimed.get(&(id, version)).unwrap_or(&liveness.now);
                 self.unclaimed.insert((id, version), since);
-                has_lost_rows = liveness.now > since + self.lost_after(version);
+                has_lost_rows = liveness.now > since + self.lost_after(version)
+                    && !self.route_again(state, view, version, reported.has_new_router);
                 // It is not slow, but waiting for rows that were lost with a router.
                 is_overdue = false;
             }
@@ -308,7 +324,7 @@ impl LagMonitor {
                 changes.push(Change::Lag(id, LagChange::CaughtUp));
             }
             sizes.insert(id, reported.limited_bytes);
-            if reported.scarce_bytes > 0 && state.layout.may_suspend(view) {
+            if reported.scarce_bytes > 0 && state.layout.may_suspend_for_machine(view) {
                 scarce.push((id, reported.scarce_bytes));
             }
         }
@@ -318,12 +334,77 @@ impl LagMonitor {
         changes
     }
 
+    /// Adds the changes that narrow `view`, give it up for its members' own cells, or resync it. Returns
+    /// whether nothing else is to be decided about it.
+    fn try_another_way(
+        &mut self,
+        state: &ControlState,
+        view: &Deployment,
+        reported: &Reported,
+        stored_rows: &BTreeMap<ViewId, u64>,
+        changes: &mut Vec<Change>,
+    ) -> bool {
+        let id = view.view.id;
+        let is_stuck = !reported.has_large_write && self.stuck_sharing.is_stuck(id);
+        let signs = Signs {
+            is_in_trouble: is_stuck || state.backpressure.contains_key(&id),
+            bytes: reported.limited_bytes,
+            rows_received: reported.rows_received,
+        };
+        let narrowed =
+            narrowing::change(state, view, &signs).filter(|_| reported.setback.is_none());
+        let may_give_up = is_stuck && narrowed.is_none() && state.layout.may_suspend(view);
+        changes.extend(narrowed.map(|it| Change::Lag(id, it)));
+        if may_give_up && self.stuck_sharing.should_give_up(state, view) {
+            let why = "its input takes it longer than building its views by themselves would";
+            let all = stuck_sharing::successors(state, id).into_iter().chain([id]);
+            changes.extend(all.map(|id| Change::Lag(id, LagChange::Suspend(why.into()))));
+            return true;
+        }
+        let progress = Progress {
+            version: reported.version.unwrap_or(0),
+            waited: reported.waited.0,
+            compared_rows: reported.compared_rows,
+        };
+        let rows_of = |id| stored_rows.get(&id).copied().unwrap_or(0);
+        if self.catching_up.should_resync(
+            (&state.layout, view, state.head_for(id)),
+            progress,
+            rows_of,
+        ) && state.late_source(view).is_none()
+        {
+            changes.push(Change::Lag(id, LagChange::Resync));
+            return true;
+        }
+        false
+    }
+
     fn note_routers(&mut self, state: &ControlState) {
         if self.routers != state.layout.assignment {
             let is_first_review = self.routers.is_empty();
             self.framed_by_others = if is_first_review { 0 } else { state.frontier() };
+            self.head_at_new_router = state.head();
             self.routers.clone_from(&state.layout.assignment);
         }
+    }
+
+    /// Has the lost rows of `view` routed again from this version on, unless it is better built again. That is
+    /// so if a router has dropped them for being too many, while the store works.
+    fn route_again(
+        &mut self,
+        state: &ControlState,
+        view: &Deployment,
+        from: Version,
+        has_new_router: bool,
+    ) -> bool {
+        let needs_store = !state.can_replay(&view.view) && !view.gives_way();
+        let through = Some(self.head_at_new_router).filter(|it| from <= *it);
+        let is_asked = (view.may_be_only_copy() || (needs_store && has_new_router))
+            && (self.lost_rows).route_again(state, view, from, through.unwrap_or(state.head()));
+        if is_asked {
+            self.unclaimed.remove(&(view.view.id, from));
+        }
+        is_asked
     }
 
     /// For how long no router may claim to have the deferred rows of `version`.
@@ -374,7 +455,7 @@ impl LagMonitor {
         let detached = (state.lagging.iter())
             .filter(|(id, lag)| lag.detached_at.is_some() && !self.in_grace.contains(id))
             .filter_map(|(id, _)| state.layout.views.get(id));
-        let outrun = detached.filter(|it| it.view.reads_views() && cut.outruns(it));
+        let outrun = detached.filter(|it| it.view.reads_views() && cut.outruns(it, &state.rules));
         outrun
             .filter(|it| state.late_source(it).is_none() && state.layout.may_suspend(it))
             .map(|it| Change::Lag(it.view.id, LagChange::Suspend(Lag::OUTRUN.into())))
@@ -411,7 +492,7 @@ fn is_up_to_date(state: &ControlState, view: &Deployment, reported: &Reported) -
 
 /// Whether `view` may be suspended for its own limit, or for its owner's.
 fn is_limited(state: &ControlState, view: &Deployment) -> bool {
-    !view.is_never_suspended() && !state.layout.is_urgent(view)
+    !view.is_never_suspended() && !state.layout.is_urgent(view) && !view.may_be_only_copy()
 }
 
 /// Suspends one view of each user whose views hold more than its quota, given the size of each
@@ -481,7 +562,9 @@ fn patience(
     let is_other = |it: &Deployment| it.view.id != id && it.serving().is_some();
     let is_slow_alone = !view.view.lifted.is_empty()
         && reported.awaited.is_none()
-        && state.lagging.keys().eq([&id])
+        && state.lagging.contains_key(&id)
+ // The other may be the narrow one that is to replace it, or the wide one that it is to replace.
+ && state.lagging.len() <= 2 && state.lagging.keys().all(|it| *it >= skewproof_control::SHARED_IDS)
         && state.layout.views.values().any(is_other);
     if !is_slow_alone || state.check_rebuildable(&view.view).is_err() {
         return policy.suspend_after;
@@ -550,7 +633,7 @@ fn judge(
     {
         let why = behind(patience);
         // A source's old versions cost more the older they are, so starting from its newest may help.
-        Some(match view.view.reads_views() && !was_detached {
+        Some(match view.reads_views() && !was_detached {
             true => LagChange::Detach(why),
             false => LagChange::Suspend(why),
         })

@@ -75,7 +75,7 @@ fn fate_in(
             view,
             cells: 1,
             waited: policy.suspend_after + liveness.now,
-            awaits_rows,
+            awaited: awaits_rows.then_some(1),
             ..ViewWork::default()
         };
         let of_worker = NodeReport {

@@ -16,6 +16,7 @@
 mod activation;
 mod announcements;
 mod builds;
+mod catching_up;
 mod checkpoints;
 mod clock;
 mod controller;
@@ -35,8 +36,10 @@ mod laggards;
 mod large_writes;
 mod links;
 mod liveness;
+mod lost_rows;
 mod marker;
 mod membership;
+mod narrowing;
 mod node_map;
 mod old_versions;
 mod overflows;
@@ -45,6 +48,7 @@ mod placement;
 mod predecessors;
 mod reservations;
 mod reshape_delay;
+mod restores;
 mod retries;
 mod room;
 mod snapshots;
@@ -69,7 +73,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
-use skewproof_control::{ControlState, Layout, Position, Role, Subject, Version, timing};
+use skewproof_control::{ControlState, Layout, Position, Role, Rules, Subject, Version, timing};
 use skewproof_follower::{Control, shortened_input};
 use skewproof_hypercube::{ByTraffic, Partitioning, Replanning};
 use skewproof_log::{Log, LogError, Partition, Partitions, Topic};
@@ -119,6 +123,8 @@ pub struct Policy {
     pub suspend_after: Duration,
     /// The most input that is kept for a view that is suspended or behind.
     pub hold_input_bytes: u64,
+    /// What it logs for all nodes to go by, once it leads.
+    pub rules: Rules,
 }
 
 impl Default for Policy {
@@ -139,6 +145,7 @@ impl Default for Policy {
             lift_halt: None,
             suspend_after: Duration::from_secs(60),
             hold_input_bytes: 200 << 30,
+            rules: Rules::default(),
         }
     }
 }
@@ -456,7 +463,13 @@ impl Coordinator {
         if !is_log_confirmed && !self.has_input.get() {
             return;
         }
-        let Some(entry) = self.decider.decide(time_micros, is_log_confirmed) else {
+        let entry = self.decider.decide(time_micros, is_log_confirmed);
+        if let Some(notice) = self.decider.lag.lost_rows.take_notice() {
+            let routers = self.decider.state.layout.assignment.iter().flatten();
+            let routers = std::collections::BTreeSet::from_iter(routers);
+            (self.endpoint).tell_all(routers, &self.endpoint.encode_notice(notice));
+        }
+        let Some(entry) = entry else {
             return;
         };
         self.awaiting = Some(now + timing::DECISION_TIMEOUT);

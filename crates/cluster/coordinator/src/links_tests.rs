@@ -24,6 +24,10 @@ struct Cluster {
     held: Vec<(&'static str, u64)>,
     /// These get no further version.
     behind: Vec<&'static str>,
+    /// The version at which those stay.
+    stuck_at: u64,
+    /// Whether the log stays there too.
+    is_log_down: bool,
 }
 
 impl Cluster {
@@ -59,8 +63,12 @@ impl Cluster {
         for _ in 0..rounds {
             self.round += 1;
             self.liveness.now += timing::LINK_ROUND;
+            let version = |is_behind| match is_behind || self.is_log_down {
+                true => self.stuck_at,
+                false => self.round,
+            };
             let cut = Cut {
-                version: self.round,
+                version: version(false),
                 ..Cut::default()
             };
             self.state.cuts = [cut.into()].into();
@@ -80,7 +88,7 @@ impl Cluster {
                 let report = NodeReport {
                     round: self.round * u64::from(!self.busy.contains(&&*node.name)),
                     silent_peers: silent.collect(),
-                    version: self.round * u64::from(!self.behind.contains(&&*node.name)),
+                    version: version(self.behind.contains(&&*node.name)),
                     member: members.find(|(_, it)| it.node == *node).map(|(id, _)| *id),
                     views: work.collect(),
                     memory_limit: Some(100),
@@ -188,6 +196,19 @@ fn a_worker_goes_if_its_cells_fit_although_another_is_half_full() {
     let mut cluster = Cluster::new(ALL, &[("g1", "w1"), ("g2", "w1")]);
     cluster.held = vec![("w1", 20), ("w3", 60)];
     assert_eq!(cluster.run(40), "w1");
+}
+
+#[test]
+fn an_outage_of_the_log_does_not_count_against_the_last_router_to_see_it_end() {
+    let mut cluster = Cluster::new(ALL, &[]);
+    cluster.run(20);
+    (cluster.stuck_at, cluster.is_log_down) = (20, true);
+    cluster.run(1);
+    // The leader reviews nothing while it waits for its append.
+    cluster.liveness.now += timing::CUT_OFF_AFTER;
+    (cluster.behind, cluster.is_log_down) = (vec!["r1"], false);
+    assert_eq!(cluster.run(8), "");
+    assert_eq!(cluster.run(8), "r1");
 }
 
 #[test]

@@ -36,6 +36,9 @@ use crate::node_map::NodeMap;
 use crate::starvation::Starvation;
 use crate::store_access::StoreAccess;
 
+/// A healthy router may have read this many versions fewer than the leader when the log fails.
+const LEVEL_WITHIN: Version = 4;
+
 #[derive(Default)]
 pub struct Liveness {
     pub roll: Roll,
@@ -50,6 +53,8 @@ pub struct Liveness {
     starvation: Starvation,
     /// Until when unanswered probes are blamed on the workers, most of whose threads were held up.
     probes_excused_until: Duration,
+    /// The newest version, and when it was first seen.
+    head: (Version, Duration),
 }
 
 #[derive(Default)]
@@ -73,7 +78,8 @@ pub struct Heard {
 impl Liveness {
     /// Records a heartbeat and returns the sender's record. Returns `None` if a newer heartbeat has
     /// already arrived.
-    pub fn hear(&mut self, heartbeat: Heartbeat) -> Option<&mut Heard> {
+    pub fn hear(&mut self, mut heartbeat: Heartbeat) -> Option<&mut Heard> {
+        heartbeat.report.sources.sort_by_key(|it| it.grid);
         let (
             now,
             Heartbeat {
@@ -89,7 +95,10 @@ impl Liveness {
             self.starvation.hear(now, node.incarnation, silence);
         }
         if (self.report(&node)).is_some_and(|old| report.failed_reads > old.failed_reads) {
-            (self.store_access).note_failure(&node, &report.read_error, now);
+            (self.store_access).note_failure(&node, &report.read_error, report.lacks_marker, now);
+        }
+        if (self.report(&node)).is_some_and(|old| report.marker_reads > old.marker_reads) {
+            self.store_access.note_marker_read(now);
         }
         let is_router = node.role == Role::Router;
         let heard = self.heard.get_or_insert_with(node, || Heard {
@@ -172,6 +181,7 @@ impl Liveness {
             .count();
         self.most_are_silent = silent > 1 && silent * 2 > members.len();
         self.starvation.review(now);
+        self.excuse_outage(state.head());
         let mut roll = std::mem::take(&mut self.roll);
         roll.call(state, self);
         self.roll = roll;
@@ -223,6 +233,22 @@ impl Liveness {
         let mut links = std::mem::take(&mut self.links);
         links.review(state, self);
         self.links = links;
+    }
+
+    /// When versions resume after a pause, the routers that were level before it get their full time
+    /// again. Each finds a new broker at its own moment, and the last must not pass for stuck.
+    fn excuse_outage(&mut self, head: Version) {
+        if head == self.head.0 {
+            return;
+        }
+        let (before, seen_at) = std::mem::replace(&mut self.head, (head, self.now));
+        if self.now > seen_at + timing::IN_TOUCH_WITHIN {
+            for (node, heard) in self.heard.iter_mut() {
+                if node.role == Role::Router && heard.report.version + LEVEL_WITHIN >= before {
+                    heard.kept_up_at = self.now;
+                }
+            }
+        }
     }
 
     /// How long `node` has been silent. One that was never heard has been silent since this
@@ -342,6 +368,12 @@ impl Liveness {
 
     pub fn report(&self, node: &Node) -> Option<&NodeReport> {
         self.heard.get(node).map(|heard| &heard.report)
+    }
+
+    /// What `node` has reported of its sources in the build of `grid`.
+    pub fn sources_of(&self, node: &Node, grid: u64) -> &[skewproof_net::SourceReport] {
+        let all = self.report(node).map_or(&[][..], |it| &it.sources);
+        &all[all.partition_point(|it| it.grid < grid)..all.partition_point(|it| it.grid <= grid)]
     }
 
     fn report_as(&self, id: WorkerId, member: &Member) -> Option<&NodeReport> {

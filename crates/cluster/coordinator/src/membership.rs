@@ -7,13 +7,21 @@ use skewproof_control::{Change, Layout, Node, Role};
 use crate::liveness::Liveness;
 use crate::suspects::Suspects;
 
-/// The changes that bring `layout` in line with who is alive. Moving a partition gives up the running
-/// checkpoint, so `needs_calm` keeps them with the routers that have some, while any of those is left.
+/// Reasons not to move partitions now. A move gives up the running checkpoint, and holds versions up.
+#[derive(Clone, Copy)]
+pub struct Restraint {
+    /// They stay with the routers that have some, while any of those is left.
+    pub needs_calm: bool,
+    /// Only those move that have no router.
+    pub defers_balancing: bool,
+}
+
+/// The changes that bring `layout` in line with who is alive.
 pub fn changes(
     layout: &Layout,
     liveness: &Liveness,
     partitions: usize,
-    needs_calm: bool,
+    restraint: Restraint,
 ) -> Vec<Change> {
     let replaced = Suspects::new(layout, liveness).replaced(layout);
     let is_fit = |node| liveness.is_fit(node) && !liveness.has_lost_segments(node);
@@ -39,7 +47,7 @@ pub fn changes(
         .filter(|node| listens(node) && !liveness.has_lost_segments(node))
         .filter(|node| taken.insert(&node.address));
     changes.extend(newcomers.cloned().map(Change::Admit));
-    let assignment = assign_routers(&layout.assignment, liveness, partitions, needs_calm);
+    let assignment = assign_routers(&layout.assignment, liveness, partitions, restraint);
     if assignment != layout.assignment {
         changes.push(Change::AssignRouters(assignment));
     }
@@ -51,7 +59,7 @@ fn assign_routers(
     current: &[Option<Node>],
     liveness: &Liveness,
     partitions: usize,
-    needs_calm: bool,
+    restraint: Restraint,
 ) -> Vec<Option<Node>> {
     // A router needs the store to find where a partition starts.
     let has_reader = (liveness.available(Role::Router)).any(|it| !liveness.lacks_store(it));
@@ -72,12 +80,13 @@ fn assign_routers(
     for router in assignment.iter().flatten() {
         counts.entry(router).and_modify(|count| *count += 1);
     }
-    if needs_calm && counts.values().any(|count| *count > 0) {
+    if restraint.needs_calm && counts.values().any(|count| *count > 0) {
         counts.retain(|_, count| *count > 0);
     }
     // Place the partitions that have no router first, since that may be enough to balance the
     // routers.
     let mut order: Vec<&mut Option<&Node>> = assignment.iter_mut().collect();
+    order.retain(|assigned| assigned.is_none() || !restraint.defers_balancing);
     order.sort_by_key(|assigned| assigned.is_some());
     for assigned in order {
         let Some((&idlest, &least)) = counts.iter().min_by_key(|(_, count)| **count) else {

@@ -45,13 +45,18 @@ pub fn setback<'a>(
     })
 }
 
-/// What a worker holds, without the second copy that a migration makes.
+/// What a worker holds, without the second copy that a migration makes. Every row that freezes leaves an undo
+/// record, so a bulk load makes many in a moment, and those have some slack.
 fn held_bytes(report: &NodeReport) -> u64 {
     let sizes = report
         .views
         .iter()
         .flat_map(|it| [it.limited_bytes, it.undo_bytes]);
-    sizes.fold(0, u64::saturating_add)
+    let freezing = report.views.iter().filter(|it| it.frozen_bytes > 0);
+    let copies = freezing
+        .map(|it| it.undo_bytes)
+        .fold(0, u64::saturating_add);
+    (sizes.fold(0, u64::saturating_add)).saturating_sub(copies.min(ViewWork::FREEZING_SLACK_BYTES))
 }
 
 pub fn is_full(report: &NodeReport) -> bool {
@@ -73,6 +78,24 @@ fn filling_bytes(report: &NodeReport, is_counted: impl Fn(&ViewWork) -> bool) ->
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_copies_of_frozen_rows_fill_a_worker_only_beyond_their_slack() {
+        let is_full_with = |undo_bytes, frozen_bytes| {
+            let work = ViewWork {
+                undo_bytes,
+                frozen_bytes,
+                ..ViewWork::default()
+            };
+            is_full(&NodeReport {
+                memory_limit: Some(100),
+                views: vec![work],
+                ..NodeReport::default()
+            })
+        };
+        assert!(is_full_with(100, 0) && !is_full_with(100, 1));
+        assert!(is_full_with(ViewWork::FREEZING_SLACK_BYTES + 100, 1));
+    }
 
     #[test]
     fn a_migrations_copy_is_not_taken_for_old_versions() {

@@ -56,17 +56,7 @@ impl CellCounts {
             machines.insert(*id, *machine);
             seats.insert(*id, *seated);
             *seated += 1;
-            loads.insert(*id, 0);
-        }
-        for view in layout.views.values() {
-            let grid = view
-                .lifecycle
-                .build()
-                .map(|build| &build.grid)
-                .or(view.serving());
-            for (_, cell) in grid.into_iter().flat_map(Grid::copies) {
-                loads.entry(cell.worker).and_modify(|load| *load += 1);
-            }
+            loads.insert(*id, layout.cells_on(*id));
         }
         Self {
             cells: loads,

@@ -6,18 +6,18 @@
 //! If some node has served both that leader and this one, the cluster has kept running, and the old
 //! reservation goes at once. Otherwise there has been a *cold start*. Nothing tells that from the start of
 //! a clone of the stopped cluster's disks, whose original still needs its checkpoints. So the reservation
-//! is kept for a time. Any cold start may have been the clone's, so none gives way to later ones.
+//! is kept until an operator deletes it. The original may stay stopped for any time.
 
 use std::collections::BTreeSet;
 
 use skewproof_checkpoint::Reservation;
-use skewproof_control::{ControlState, timing};
+use skewproof_control::ControlState;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Standing {
     /// It is from another copy of the log, and only an operator deletes it.
     Foreign,
-    /// It is from before a cold start, and is kept for now.
+    /// It is from before a cold start, and only an operator knows whether that was a clone's.
     EarlierRun,
     Released,
 }
@@ -36,16 +36,14 @@ pub struct Successor<'a> {
 impl Successor<'_> {
     /// The standing of a reservation, which must just have been read.
     pub fn standing(&self, name: &str, reservation: &Reservation) -> Standing {
-        let Some(author) = (self.state.past_leader(reservation.author))
-            .filter(|author| reservation.head <= author.head)
-            .filter(|_| name.starts_with(&Reservation::prefix(self.place)))
-        else {
+        let author = self.state.past_leader(reservation.author);
+        if author.is_none_or(|author| reservation.head > author.head)
+            || !name.starts_with(&Reservation::prefix(self.place))
+        {
             return Standing::Foreign;
-        };
-        let age_micros = self.state.clock_micros.saturating_sub(author.clock_micros);
-        let may_be_an_originals = !self.is_store_private
-            && reservation.writers.is_disjoint(&self.heard)
-            && age_micros < timing::EARLIER_RUN_KEPT_FOR.as_micros() as i64;
+        }
+        let may_be_an_originals =
+            !self.is_store_private && reservation.writers.is_disjoint(&self.heard);
         match may_be_an_originals {
             true => Standing::EarlierRun,
             false => Standing::Released,
@@ -105,7 +103,7 @@ mod tests {
     }
 
     #[test]
-    fn a_cold_start_keeps_the_reservation_for_a_week_and_a_failover_does_not() {
+    fn a_cold_start_keeps_the_reservation_for_ever_and_a_failover_does_not() {
         let (mut state, found) = after_leaders(&[10]);
         let (name, reservation) = found.first_key_value().unwrap();
         let standing = |it: Successor| it.standing(name, reservation);
@@ -113,8 +111,8 @@ mod tests {
         let mut failover = after_cold_start(&state);
         failover.heard.insert(WORKER);
         assert_eq!(standing(failover), Standing::Released);
-        state.clock_micros += timing::EARLIER_RUN_KEPT_FOR.as_micros() as i64;
-        assert_eq!(standing(after_cold_start(&state)), Standing::Released);
+        state.clock_micros = i64::MAX;
+        assert_eq!(standing(after_cold_start(&state)), Standing::EarlierRun);
     }
 
     #[test]

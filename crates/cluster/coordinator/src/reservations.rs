@@ -151,7 +151,7 @@ impl Reservations {
         current
     }
 
-    /// Stops honouring those of the named reservations that have had their time, and returns their names.
+    /// Stops honouring those of the named reservations that it may release, and returns their names.
     fn release(&mut self, names: &[String], state: &ControlState, place: u64) -> Vec<String> {
         let successor = Successor {
             state,
@@ -172,10 +172,9 @@ impl Reservations {
                     "another copy of this log has used this cluster's checkpoint folder, and its \
                      checkpoints are kept: delete the object {name} there once that copy is gone for good"
                 ),
-                Standing::EarlierRun if state.checkpoints.failures.is_empty() => continue,
                 Standing::EarlierRun => format!(
                     "checkpoints from before a restart are kept in case this cluster is a clone: if it \
-                     is none, and the store is short of room, delete the object {name} there"
+                     is none, delete the object {name} in the checkpoint store to free their room"
                 ),
             };
             if self.said.insert(news.clone()) {

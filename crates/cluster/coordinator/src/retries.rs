@@ -17,6 +17,7 @@ use skewproof_query::ViewOptions;
 /// A view that is tried again must first take in all that it missed, and one step of that may take long.
 /// So its input may wait this many times as long as usual, after none, one, and more attempts.
 const PATIENCE: [u32; 3] = [1, 4, 16];
+const DUE_FOR_EACH_ATTEMPT: usize = 16;
 
 /// Times are on the clock of [`Liveness`](crate::liveness::Liveness).
 #[derive(Default)]
@@ -50,9 +51,9 @@ impl Conditions {
 }
 
 impl Retries {
-    /// The attempt that has been due for longest, if any, given how many workers can take cells. Starting
-    /// one at each review keeps many views from being built all at once.
-    pub fn next(&mut self, state: &ControlState, workers: usize, now: Duration) -> Option<Change> {
+    /// The attempts that have been due for longest, given how many workers can take cells. Starting a small
+    /// part of them at each review keeps many views from being built all at once.
+    pub fn next(&mut self, state: &ControlState, workers: usize, now: Duration) -> Vec<Change> {
         self.0.retain(|id, attempts| {
             let is_settled = |since| now > since + timing::RETRIES_FORGOTTEN_AFTER;
             state.layout.views.contains_key(id) && !attempts.well_since.is_some_and(is_settled)
@@ -65,8 +66,12 @@ impl Retries {
             };
             Some((self.due_at(view, conditions, now)?, id))
         });
-        let (_, id) = due.min().filter(|(at, _)| *at <= now)?;
-        Some(Change::Lag(id, LagChange::Retry))
+        let mut due = Vec::from_iter(due.filter(|(at, _)| *at <= now));
+        due.sort_unstable();
+        due.truncate(1 + due.len() / DUE_FOR_EACH_ATTEMPT);
+        due.into_iter()
+            .map(|(_, id)| Change::Lag(id, LagChange::Retry))
+            .collect()
     }
 
     fn due_at(

@@ -4,6 +4,7 @@
 //! A recovery puts each lost cell on one worker, whole. That fits if the cell is small, or if the
 //! worker has much room. Otherwise the view may still fit if it is spread evenly over the workers
 //! that stay. It is then detached together with the eviction, and so built again under a new plan.
+//! Memory that a cell would give up by freezing rows counts as free.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -122,17 +123,18 @@ impl<'a> Room<'a> {
         let mut views = BTreeMap::<_, Sizes>::new();
         for (&node, report) in &self.reports {
             for work in report.views.iter().filter(|work| work.limited_bytes > 0) {
-                (views.entry(work.view).or_default()).insert(node, work.limited_bytes as f64);
+                (views.entry(work.view).or_default()).insert(node, work.needed_bytes() as f64);
             }
         }
         views
     }
 
     /// Second copies are meant to outlive a worker without the checkpoint, which may be damaged. They are
-    /// not given up if that is the only other record of the view's input.
+    /// not given up if that is the only other record of the view's input. Nor are cells that may be its only copy.
     fn must_keep_its_copies(&self, view: ViewId) -> bool {
         (self.state.layout.views.get(&view)).is_some_and(|it| {
-            it.options.replicas == Replicas::Two && !self.state.can_replay(&it.view)
+            it.may_be_only_copy()
+                || (it.options.replicas == Replicas::Two && !self.state.can_replay(&it.view))
         })
     }
 

@@ -4,7 +4,8 @@
 //! second copy is only made where it is expected to fit, and its cell otherwise does without.
 //!
 //! Workers report a size for each view, and not for each cell. A cell is taken to be as large as the
-//! mean of its view's copies on its worker, and a new plan to divide the view evenly.
+//! mean of its view's copies on its worker, and a new plan to divide the view evenly. Rows that can freeze
+//! take only the memory that they cannot do without.
 
 use std::collections::BTreeMap;
 
@@ -41,9 +42,10 @@ impl ViewSize {
         }
         // A worker counts new copies towards its limit only once it has heard that their build is over.
         let held = reports.iter().map(|(worker, work)| {
-            let mean = work.state_bytes as f64 / work.cells.max(1) as f64;
+            let mean = work.state_bytes.saturating_sub(work.freezable_bytes) as f64
+                / work.cells.max(1) as f64;
             let serving = mean * copies.get(worker).unwrap_or(&0.0);
-            (*worker, serving.max(work.limited_bytes as f64))
+            (*worker, serving.max(work.needed_bytes() as f64))
         });
         let held = Bytes::from_iter(held);
         let size = |worker| held.get(&worker).map_or(0.0, |it| it / copies[&worker]);

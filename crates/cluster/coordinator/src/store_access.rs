@@ -1,9 +1,10 @@
-//! Finds the nodes that cannot read the checkpoint store although the leader can.
+//! Finds the nodes that cannot read the checkpoint store although others can.
 //!
 //! A node reports a read that has been failing for [`timing::STORE_TIMEOUT`]. If the janitor found the
 //! store sound in the midst of that time, the fault is the node's own, and it is *shut out*: other
 //! nodes get its work, if there are any. A store that is slow fails no read, and one that is down for
 //! everybody fails the janitor too, so neither costs a build its progress.
+//! The leader may lack the store too. Routers then read its marker, and a node that cannot is shut out likewise.
 //!
 //! Such a node goes on reporting failures until it can read the store's marker, and stays out while it
 //! does. That does not show that it can read the rest, so after a relapse it also stays out for a time
@@ -25,6 +26,8 @@ const MAX_DOUBLINGS: u32 = 4;
 pub struct StoreAccess {
     /// When the janitor's latest passes ended, since the last one that met trouble.
     sound_at: VecDeque<Duration>,
+    /// When routers have lately read the marker.
+    marker_read_at: VecDeque<Duration>,
     failing: BTreeMap<Node, Failing>,
 }
 
@@ -44,8 +47,13 @@ impl StoreAccess {
         (self.sound_at).retain(|at| vouches && now < *at + timing::STORE_TIMEOUT);
     }
 
+    pub fn note_marker_read(&mut self, now: Duration) {
+        self.marker_read_at.push_back(now);
+        (self.marker_read_at).retain(|at| now < *at + timing::STORE_TIMEOUT);
+    }
+
     /// Notes that an overdue read has just failed on `node`.
-    pub fn note_failure(&mut self, node: &Node, error: &str, now: Duration) {
+    pub fn note_failure(&mut self, node: &Node, error: &str, lacks_marker: bool, now: Duration) {
         let failing = self.failing.entry(node.clone()).or_default();
         if now >= failing.shown_until.max(failing.shut_out_until) {
             failing.error = error.into();
@@ -57,7 +65,8 @@ impl StoreAccess {
             failing.shut_out_until = failing.shut_out_until.max(failing.shown_until);
             return;
         }
-        if !self.sound_at.iter().any(is_amid) {
+        let by_routers = self.marker_read_at.iter().filter(|_| lacks_marker);
+        if !self.sound_at.iter().chain(by_routers).any(is_amid) {
             return;
         }
         let relapses = failing.times_shut_out.checked_sub(1);
@@ -115,7 +124,7 @@ mod tests {
         let (mut access, at) = (StoreAccess::default(), Duration::from_secs);
         access.note_pass(at(0), at(0), true);
         for second in 2..200 {
-            access.note_failure(&node, "it does not answer", at(second));
+            access.note_failure(&node, "it does not answer", false, at(second));
             assert!(access.is_shut_out(&node, at(second + 1)), "{second}");
         }
         assert!(!access.is_shut_out(&node, at(205)));
@@ -126,7 +135,7 @@ mod tests {
         let (node, mut access, at) = (router(), StoreAccess::default(), Duration::from_secs);
         let stays_out = [0, 100].map(|second| {
             access.note_pass(at(second), at(second), true);
-            access.note_failure(&node, "it does not answer", at(second + 2));
+            access.note_failure(&node, "it does not answer", false, at(second + 2));
             assert!(access.is_shut_out(&node, at(second + 3)));
             access.is_shut_out(&node, at(second + 10))
         });

@@ -22,6 +22,9 @@ const TIME_A_VIEW: Duration = Duration::from_micros(20);
 /// Strides grow while those views take more than this part of a node's thread, and shrink below that.
 const BUSY: f64 = 0.3;
 const CALM: f64 = 0.12;
+/// Past this length, strides grow only until views get this many rows in each. Longer ones would save little.
+const STRIDE_OF_MANY_ROWS: Duration = Duration::from_millis(240);
+const ENOUGH_ROWS: f64 = 20_000.0;
 
 #[derive(Default)]
 pub struct Striding {
@@ -31,6 +34,8 @@ pub struct Striding {
     reviewed_at: Duration,
     /// The seconds that each node had spent on those views by then, by its incarnation.
     spent: BTreeMap<u64, f64>,
+    /// The rows that they had been sent.
+    rows: f64,
     /// By partition and stream, where the last records end that may be in no version yet.
     last_records: BTreeMap<(u32, u64), u64>,
     /// Whether something waits for the next full version.
@@ -67,7 +72,20 @@ impl Striding {
             );
             self.spent.insert(node.incarnation, spent);
         }
-        (self.length, self.reviewed_at) = (adjusted(self.length, load), liveness.now);
+        let work = liveness.all().flat_map(|(_, heard)| &heard.report.views);
+        let rows = work
+            .filter(|it| !state.layout.is_prompt(it.view))
+            .map(|it| it.records as f64)
+            .sum();
+        let rate = (rows - std::mem::replace(&mut self.rows, rows)) / elapsed.as_secs_f64();
+        let most = ENOUGH_ROWS * state.layout.striders() as f64 / rate;
+        // A router makes up for missed strides one round trip at a time, so it must not get more meanwhile.
+        let has_arrears = (liveness.all()).any(|(_, it)| it.report.deferred.len() >= FEWEST_VIEWS);
+        let most = (Duration::try_from_secs_f64(most).ok())
+            .filter(|_| !has_arrears)
+            .unwrap_or(Duration::MAX)
+            .max(STRIDE_OF_MANY_ROWS);
+        (self.length, self.reviewed_at) = (adjusted(self.length, load).min(most), liveness.now);
     }
 
     fn forget_cut_records(&mut self, state: &ControlState) {
@@ -77,12 +95,10 @@ impl Striding {
 
     /// What the leader says of the stride in a cut that it makes now, of all that routers have reported.
     pub fn next(&mut self, state: &ControlState, policy: &Policy, now: Duration) -> Stride {
-        let views = state.layout.striders();
-        let least = TIME_A_VIEW * if views < MANY_VIEWS { 0 } else { views as u32 };
-        let length = policy
-            .stride
-            .unwrap_or(self.length.max(least).min(timing::LONGEST_STRIDE));
+        let (least, length) = (least_length(state), self.length(state, policy));
         self.forget_cut_records(state);
+        let uncut = self.uncut(state);
+        self.is_awaited |= state.striding_sinks.may_change_in(&uncut);
         // A version without records is cut for a reason that may concern any view.
         let is_idle = self.last_records.is_empty()
             && state.last_full() == state.head()
@@ -96,13 +112,37 @@ impl Striding {
         if takers != Takers::Prompt {
             self.full_at = now;
         }
-        let fed = BTreeSet::from_iter(self.last_records.keys().map(|(_, stream)| *stream));
+        Stride { takers, ..uncut }
+    }
+
+    /// The earliest time for the next cut. One that must be full for the sake of sinks costs as much as a
+    /// stride, so such cuts are as far apart as strides, but no further than those of an idle cluster.
+    pub fn earliest_cut(&self, state: &ControlState, policy: &Policy) -> Duration {
+        match state.striding_sinks.may_change_in(&self.uncut(state)) {
+            true => self.full_at + self.length(state, policy).min(timing::IDLE_CUT_INTERVAL),
+            false => Duration::ZERO,
+        }
+    }
+
+    fn length(&self, state: &ControlState, policy: &Policy) -> Duration {
+        let wanted = self.length.max(least_length(state));
+        policy.stride.unwrap_or(wanted.min(timing::LONGEST_STRIDE))
+    }
+
+    /// A stride that is fed by the records which are in no version yet.
+    fn uncut(&self, state: &ControlState) -> Stride {
+        let uncut = (self.last_records.iter())
+            .filter(|((partition, _), end)| **end > state.newest_position(*partition).offset);
         Stride {
-            takers,
-            fed: Some(fed),
+            fed: Some(BTreeSet::from_iter(uncut.map(|((_, stream), _)| *stream))),
             ..Stride::default()
         }
     }
+}
+
+fn least_length(state: &ControlState) -> Duration {
+    let views = state.layout.striders();
+    TIME_A_VIEW * if views < MANY_VIEWS { 0 } else { views as u32 }
 }
 
 fn spent_on_striders(report: &NodeReport, layout: &Layout) -> f64 {

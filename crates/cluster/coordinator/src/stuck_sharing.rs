@@ -6,14 +6,17 @@
 //! a backlog of versions, or a wait for a busy host or for other views. The limit grows with that
 //! version and with the log. It does not apply if the views might lack the memory to be apart.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Deployment, Subject, ViewId, timing};
+use skewproof_control::{ControlState, Deployment, Instance, SHARED_IDS, Subject, ViewId, timing};
 use skewproof_net::ViewWork;
 
 use crate::liveness::{Heard, Liveness};
+
+/// A stuck shared view is given up this much later if a narrow one is being built in its place.
+const SUCCESSOR_AWAITED_FOR: Duration = Duration::from_millis(500);
 
 /// The work of the shared views, by view and worker.
 #[derive(Default)]
@@ -82,6 +85,13 @@ impl StuckSharing {
         }
     }
 
+    /// Whether `view` is a shared view that some worker has spent far too long on one version of.
+    pub fn is_stuck(&self, view: ViewId) -> bool {
+        self.0
+            .get(&view)
+            .is_some_and(|it| it.values().any(Effort::is_stuck))
+    }
+
     /// Whether `view` is a shared view whose views would be better off by themselves.
     pub fn should_give_up(&self, state: &ControlState, view: &Deployment) -> bool {
         let efforts = || (self.0.get(&view.view.id).into_iter()).flat_map(BTreeMap::values);
@@ -94,9 +104,22 @@ impl StuckSharing {
         let logged = checkpoint.iter().flat_map(|it| it.records.values());
         let delivered = efforts().map(|it| it.last.records as f64).sum();
         let records = logged.map(|it| *it as f64).sum::<f64>().max(delivered);
-        let one_build = timing::LEAST_BUILD_TIME.as_secs_f64()
-            + timing::BUILD_TIME_A_RECORD.as_secs_f64() * records;
         let readers = readers(state, view.view.id);
+        let members = members(state, view.view.id);
+        // They have all left, but reads that began before are still waiting for it.
+        if members.clone().next().is_none() {
+            return true;
+        }
+        // The log is read once for them all, but each keeps its own copy of an input that has no condition.
+        let copies = members
+            .filter(|it| it.template.has_unfiltered_input())
+            .count()
+            .max(1);
+        let mut builds = timing::LEAST_BUILD_TIME.as_secs_f64() * f64::from(readers)
+            + timing::BUILD_TIME_A_RECORD.as_secs_f64() * records * copies as f64;
+        if !successors(state, view.view.id).is_empty() {
+            builds += (timing::STUCK_SHARED_AFTER + SUCCESSOR_AWAITED_FOR).as_secs_f64();
+        }
         // Each view may take as much as the shared view, if it keeps some input whole.
         let has_room = |it: &Effort| {
             let more = (it.last.limited_bytes).saturating_mul(u64::from(readers) - 1);
@@ -104,7 +127,7 @@ impl StuckSharing {
         };
         readers > 0
             && efforts().all(has_room)
-            && spent.as_secs_f64() >= one_build * f64::from(readers)
+            && spent.as_secs_f64() >= builds
             && state.check_rebuildable(&view.view).is_ok()
     }
 }
@@ -118,3 +141,17 @@ pub fn readers(state: &ControlState, id: ViewId) -> u32 {
 #[cfg(test)]
 #[path = "stuck_sharing_tests.rs"]
 mod tests;
+
+/// The views that are read from the shared view `id`, or are about to be.
+fn members(state: &ControlState, id: ViewId) -> impl Iterator<Item = &Instance> + Clone {
+    let is_read = move |view| state.provider(view).is_some_and(|it| it.view.id == id);
+    let members =
+        (state.instances().iter()).filter(move |(view, it)| it.wanted == id || is_read(**view));
+    members.map(|(_, it)| it)
+}
+
+/// The shared views that are being built for those. They must go with it, since the same rows may hold them up.
+pub fn successors(state: &ControlState, id: ViewId) -> BTreeSet<ViewId> {
+    let wanted = members(state, id).map(|it| it.wanted);
+    wanted.filter(|it| *it != id && *it >= SHARED_IDS).collect()
+}

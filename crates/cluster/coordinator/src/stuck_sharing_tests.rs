@@ -14,6 +14,7 @@ use crate::liveness::Liveness;
 use crate::overflows::Remedy;
 
 /// Nine views of one template, of which the last is read from their shared view at once.
+/// That one is already narrow, since a wide one is narrowed before it is given up.
 fn cluster(worker: &Node) -> ControlState {
     let view = |k| {
         format!(
@@ -29,6 +30,12 @@ fn cluster(worker: &Node) -> ControlState {
         let bytes = STORED.encode(&entry);
         state.apply(entry, &bytes);
     }
+    let members = Vec::from_iter(state.catalog.views().map(|it| &**it));
+    let views = &mut Arc::make_mut(&mut state.layout).views;
+    let wide = views.values().find(|it| !it.view.lifted.is_empty());
+    let narrow = wide.expect("the views are alike").view.narrowed(&members);
+    let id = narrow.id;
+    views.get_mut(&id).expect("it keeps its id").view = Arc::new(narrow);
     let member = Member {
         node: worker.clone(),
         joined: 0,

@@ -22,6 +22,13 @@ pub struct Suspects(BTreeSet<WorkerId>);
 
 impl Suspects {
     pub fn new(layout: &Layout, liveness: &Liveness) -> Self {
+        if !layout
+            .workers
+            .values()
+            .any(|it| liveness.is_overdue(&it.node))
+        {
+            return Self(BTreeSet::new());
+        }
         let mut serving = layout.views.values().filter_map(Deployment::serving);
         let is_alarmed = (layout.workers.values()).any(|member| liveness.is_suspect(&member.node))
             || serving.any(|grid| !layout.is_whole(grid));

@@ -21,8 +21,10 @@ use crate::suspects::Suspects;
 #[derive(Default)]
 pub struct Views {
     controllers: BTreeMap<ViewId, ViewController>,
-    /// The full version and the layout under which all were last asked, and when that was.
-    asked: ((u64, u64), Duration),
+    /// When all were last asked.
+    asked_at: Duration,
+    /// The epoch of a layout, and those of its views that are asked at every review.
+    unsettled: (u64, Vec<ViewId>),
 }
 
 impl Views {
@@ -63,15 +65,18 @@ impl Views {
         policy: &Policy,
         stability: Stability,
     ) -> (Vec<Change>, bool) {
-        // Of very many views, each is looked at once for each full version or layout, and seldom between.
-        let (seen, pause) = (
-            (state.last_full(), state.layout.epoch),
-            timing::pause_for_views(self.controllers.len()),
-        );
-        let is_due = state.last_full() == state.head()
-            && (self.asked.0 != seen || liveness.now >= self.asked.1 + pause);
+        // Of very many views, those for which nothing is under way are seldom looked at.
+        let pause = timing::pause_for_views(self.controllers.len());
+        let is_due = state.last_full() == state.head() && liveness.now >= self.asked_at + pause;
         if is_due {
-            self.asked = (seen, liveness.now);
+            self.asked_at = liveness.now;
+        }
+        if std::mem::replace(&mut self.unsettled.0, state.layout.epoch) != state.layout.epoch {
+            let views =
+                state.layout.views.iter().filter(|(id, it)| {
+                    state.layout.is_prompt(**id) || !is_settled(&state.layout, it)
+                });
+            self.unsettled.1 = views.map(|(id, _)| *id).collect();
         }
         let suspects = Suspects::new(&state.layout, liveness);
         let needed = Room::new(state, liveness).drains_that_must_wait();
@@ -87,15 +92,19 @@ impl Views {
             stability,
             awaits_full: false,
         };
-        let views = self.controllers.iter_mut().zip(state.layout.views.values());
-        let views = views.filter(|((id, _), view)| {
-            is_due
-                || (state.head_for(**id) == state.head()
-                    && (view.lifecycle.build().is_some() || state.layout.is_prompt(**id)))
-        });
-        let changes = views
-            .flat_map(|((_, controller), deployment)| controller.next(&mut review, deployment));
-        (changes.collect(), review.awaits_full)
+        let has_news = state.last_full() == state.head() && !review.suspects.is_empty();
+        let all = (is_due || has_news).then(|| Vec::from_iter(self.controllers.keys().copied()));
+        let mut changes = Vec::new();
+        for id in all.as_ref().unwrap_or(&self.unsettled.1) {
+            if let Some(controller) = self
+                .controllers
+                .get_mut(id)
+                .filter(|_| state.head_for(*id) == state.head())
+            {
+                changes.extend(controller.next(&mut review, &state.layout.views[id]));
+            }
+        }
+        (changes, review.awaits_full)
     }
 
     /// What to do about `view`, which has overfilled the worker named `full`. A kept view only saves
@@ -116,4 +125,12 @@ impl Views {
             .get(&deployment.view.id)?
             .status(deployment)
     }
+}
+
+/// Whether only a change of its load or of the workers could call for a decision about `view`.
+fn is_settled(layout: &Layout, view: &Deployment) -> bool {
+    let is_whole = view
+        .serving()
+        .is_some_and(|it| layout.is_readable(it) && it.twins.is_empty());
+    !view.lifecycle.is_active() || (is_whole && view.lifecycle.build().is_none())
 }

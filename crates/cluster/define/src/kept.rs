@@ -25,11 +25,7 @@ pub fn keeping(state: &ControlState, request: &Keep, view: Option<View>) -> Opti
         let is_due = unused_micros > timing::KEPT_RENEWED_AFTER.as_micros() as i64;
         return (is_due && state.is_active(id)).then_some(Command::KeepLonger(id));
     }
-    let source = state.own_cells(request.source)?;
-    if request.query.len() > MAX_QUERY_BYTES
-        || source.serving().is_none()
-        || !has_room_for(state, &request.user)
-    {
+    if !may_keep(state, request) {
         return None;
     }
     let view = std::sync::Arc::new(View {
@@ -47,6 +43,18 @@ pub fn keeping(state: &ControlState, request: &Keep, view: Option<View>) -> Opti
         },
         newest: state.kept.keys().next_back().copied(),
     })))
+}
+
+/// Whether a view is kept for `request`, or there is room for one.
+pub fn may_keep(state: &ControlState, request: &Keep) -> bool {
+    match state.find_kept(request.source, &request.query) {
+        Some(id) => state.is_active(id),
+        None => {
+            request.query.len() <= MAX_QUERY_BYTES
+                && (state.own_cells(request.source)).is_some_and(|it| it.serving().is_some())
+                && has_room_for(state, &request.user)
+        }
+    }
 }
 
 fn has_room_for(state: &ControlState, user: &str) -> bool {

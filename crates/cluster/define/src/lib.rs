@@ -13,7 +13,7 @@ use std::sync::Arc;
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, SqlError, Stream, within_effort};
 
-pub use kept::keeping;
+pub use kept::{keeping, may_keep};
 pub use trial::try_definition;
 
 /// The owner that a user's name stands for. `None` is an administrator.

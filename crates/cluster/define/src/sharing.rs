@@ -8,14 +8,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_control::{
-    ControlState, Family, Instance, NewInstance, Provider, SharingChange, ViewId,
+    ControlState, Family, Instance, NewInstance, Provider, SHARED_IDS, SharingChange, ViewId,
 };
 use skewproof_query::{Catalog, Value, View, ViewOptions, contain};
 
 use crate::trial::try_view;
 
-/// A shared view's id is that of the view whose creation called for it, plus this.
-const SHARED_IDS: ViewId = 1 << 48;
 /// A shared view costs what its template would without the filters. If each view of the template
 /// keeps some input whole anyway, this many of them already cost more.
 const FEWEST_WITH_UNFILTERED_INPUT: usize = 3;
@@ -111,7 +109,21 @@ fn find_shared_view(
     if let Some(shared) = fitting {
         return Some(Provider::Existing(shared));
     }
-    let peers = BTreeMap::from_iter(family.filter(|(id, _)| shareable.get(id) == Some(&options)));
+    let mut peers =
+        BTreeMap::from_iter(family.filter(|(id, _)| shareable.get(id) == Some(&options)));
+    let wanted = BTreeSet::from_iter(peers.values().map(|it| it.wanted));
+    let is_narrow = |id: &ViewId| {
+        state
+            .layout
+            .views
+            .get(id)
+            .is_some_and(|it| it.view.is_narrow())
+    };
+    let narrow = Vec::from_iter(wanted.into_iter().filter(is_narrow));
+    // If lists limit every input, two narrow views cost about as much as one with both lists.
+    if !(relative.template.has_unfiltered_input() || options.is_critical()) {
+        peers.retain(|_, it| !narrow.contains(&it.wanted));
+    }
     let varies = |number: &usize| peers.values().any(|peer| differs(peer, number));
     let lifted = Vec::from_iter((0..constants.len()).filter(varies));
     let fewest = match relative.template.has_unfiltered_input() {
@@ -125,10 +137,17 @@ fn find_shared_view(
         .catalog
         .views()
         .filter(|it| peers.contains_key(&it.id));
+    let mut members = Vec::from_iter(others.map(|it| &**it));
+    let mut shared = view.shared(&lifted, members.iter().copied())?;
+    // A critical view cannot be suspended, so rows that nobody selects would have input refused.
+    if !narrow.is_empty() || (options.is_critical() && !view.could_hold_input()) {
+        members.push(view);
+        shared = shared.narrowed(&members);
+    }
     let shared = Arc::new(View {
         id: SHARED_IDS + view.id,
         name: format!("shared#{}", view.id),
-        ..view.shared(&lifted, others.map(|it| &**it))?
+        ..shared
     });
     state.check_rebuildable(&shared).ok()?;
     try_view(&shared).ok()?;

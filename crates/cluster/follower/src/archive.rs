@@ -16,7 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skewproof_control::{Blob, Version};
 use skewproof_input::{Fresh, Malformed, Producer, Records, Seen, pack};
-use skewproof_query::{Catalog, Row};
+use skewproof_query::{Catalog, Row, Stream};
 
 use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
@@ -42,6 +42,9 @@ pub struct Archive {
     /// those streams since that origin is in a segment.
     #[serde(deserialize_with = "none_if_absent")]
     held_ahead: BTreeMap<u64, DatedAhead>,
+    /// For each damaged stream, a running time by which all that it has lost had been logged.
+    #[serde(deserialize_with = "none_if_absent")]
+    lost_until: BTreeMap<u64, i64>,
 }
 
 /// Where some of a stream's records are.
@@ -116,6 +119,7 @@ impl Archive {
         let streams = catalog.streams().map(|it| (it.id, it.retention_micros));
         let retentions = BTreeMap::from_iter(streams);
         self.damaged.retain(|id| retentions.contains_key(id));
+        self.lost_until.retain(|id, _| retentions.contains_key(id));
         self.held_ahead.retain(|id, _| held.get(id) == Some(&0));
         self.segments.retain(|id, segments| {
             let Some(retention) = retentions.get(id) else {
@@ -133,12 +137,20 @@ impl Archive {
         });
     }
 
-    /// Notes that some of a stream's records could not be archived. Its earlier ones go too, so that
-    /// there is no gap.
-    pub fn lose(&mut self, stream: u64) {
+    /// Notes that some of a stream's records, none logged after `until_micros`, are lost. Its earlier
+    /// ones go too, so that there is no gap.
+    pub fn lose(&mut self, stream: u64, until_micros: i64) {
         self.segments.remove(&stream);
         self.held_ahead.remove(&stream);
         self.damaged.insert(stream);
+        self.lost_until.insert(stream, until_micros);
+    }
+
+    /// Whether `stream` may have lost records that it should still keep at the running time `now_micros`.
+    pub fn has_lost(&self, stream: &Stream, now_micros: i64) -> bool {
+        let loss = self.lost_until.get(&stream.id).zip(stream.retention_micros);
+        self.damaged.contains(&stream.id)
+            && loss.is_none_or(|(until, retention)| now_micros.saturating_sub(*until) < retention)
     }
 
     /// Turns the marks of all that is before the origin into those of the records that are gone.

@@ -61,14 +61,28 @@ impl Control {
     pub async fn changed(&mut self) -> Arc<ControlState> {
         self.seen = self
             .latest
-            .until(|state| !Arc::ptr_eq(state, &self.seen))
+            .until(None, |state| !Arc::ptr_eq(state, &self.seen))
             .await;
         self.seen.clone()
     }
 
+    /// Waits for a state whose layout has another epoch.
+    pub async fn layout_after(&self, epoch: u64) -> Arc<ControlState> {
+        self.latest.layout_after(epoch).await
+    }
+
     /// Waits for a state in which `holds` is true.
     pub async fn until(&self, holds: impl Fn(&ControlState) -> bool) -> Arc<ControlState> {
-        self.latest.until(|state| holds(state)).await
+        self.latest.until(None, |state| holds(state)).await
+    }
+
+    /// The same for a condition about one deployment, which is not woken for the versions that that one skips.
+    pub async fn until_for(
+        &self,
+        view: Option<ViewId>,
+        holds: impl Fn(&ControlState) -> bool,
+    ) -> Arc<ControlState> {
+        self.latest.until(view, |state| holds(state)).await
     }
 
     /// Whether a claim or decision has taken effect since this node started or was last halted.

@@ -126,6 +126,14 @@ impl PartitionState {
         is_known && ranged.all(has_left)
     }
 
+    /// The marks of all of a stream's records in the prefix, if it has any.
+    pub fn greatest(&self, stream: u64, catalog: &Catalog) -> Option<skewproof_query::Row> {
+        let (mut marks, mut ahead) = (self.high_water.clone(), self.dated_ahead.of(stream));
+        ahead.expire(catalog, i64::MAX).ok()?;
+        marks.raise_to(|stream| ahead.expired.of(stream));
+        marks.of(stream).cloned()
+    }
+
     /// The marks of the records that are gone, if the log starts here and this is its archive.
     pub fn marks_of_gone(&self, archive: &Archive) -> HighWaterMarks {
         let mut marks = self.high_water.clone();

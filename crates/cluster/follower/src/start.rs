@@ -56,7 +56,7 @@ impl Start {
         let mut found = (start == 0 && end == 0).then(ControlState::default);
         while found.is_none() && start + (backlog.len() as u64) < end {
             let entry = next_entry(log, Partition::CONTROL, &mut *reader, || end).await?;
-            found = match STORED.decode(&entry.bytes) {
+            found = match Entry::decode_current(&entry.bytes) {
                 Err(_) if STORED.earlier_format(&entry.bytes).is_some() => None,
                 Err(later @ Unreadable::Format(..)) => {
                     return Err(NoStart::LaterFormat(entry.offset, later));

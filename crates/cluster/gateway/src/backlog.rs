@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -13,6 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use skewproof_control::ControlState;
+use skewproof_control::timing::MAX_INGEST_LAG;
 use skewproof_log::{Log, LogError, Partition, Reader, Topic};
 use skewproof_net::lock;
 use tokio::time::{Instant, sleep};
@@ -30,6 +31,9 @@ pub struct Backlog {
     saved: Mutex<BTreeMap<u32, VecDeque<(Instant, u64)>>>,
     ends: Option<Ends>,
     is_full: AtomicBool,
+    created: Instant,
+    /// No entry can be too old before this many milliseconds after `created`.
+    young_until_ms: AtomicU64,
 }
 
 impl Backlog {
@@ -39,12 +43,26 @@ impl Backlog {
             log,
             saved: Mutex::default(),
             is_full: AtomicBool::new(false),
+            created: Instant::now(),
+            young_until_ms: AtomicU64::new(0),
         }
     }
 
     /// Whether the last append failed for want of room.
     pub fn is_full(&self) -> bool {
         self.is_full.load(Relaxed)
+    }
+
+    /// The [age](Self::age), if it is a reason to refuse input. Most calls take no lock.
+    pub fn excessive_age(&self, state: &ControlState) -> Option<Duration> {
+        let now = self.created.elapsed();
+        if now < Duration::from_millis(self.young_until_ms.load(Relaxed)) {
+            return None;
+        }
+        let age = self.age(state);
+        let until = now + MAX_INGEST_LAG.saturating_sub(age);
+        (self.young_until_ms).store(until.as_millis() as u64, Relaxed);
+        (age > MAX_INGEST_LAG).then_some(age)
     }
 
     /// The age of the oldest entry that the views which set the pace have not applied.

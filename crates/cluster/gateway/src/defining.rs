@@ -127,6 +127,7 @@ impl Client {
     ) -> Result<Defined, SqlError> {
         let (mut is_stream_checked, mut checked, mut deadline) = (false, Checked::default(), None);
         let mut start = None;
+        let names_an_address = |it: &Defined| it.stream.is_some() || it.sink.is_some();
         loop {
             self.fresh_state().await?;
             let attempt = |state: &ControlState| {
@@ -146,7 +147,7 @@ impl Client {
                     return Err(dropping::undecided(refusal.message.clone()));
                 }
                 let is_checked =
-                    droppable.is_ok() && (is_stream_checked || defined.stream.is_none());
+                    droppable.is_ok() && (is_stream_checked || !names_an_address(&defined));
                 Ok((is_checked.then_some(definition), (is_checked, defined)))
             };
             let (is_logged, defined) = self.log_definition(author, submission, attempt).await?;
@@ -159,7 +160,7 @@ impl Client {
                 .check_droppable(&self.0.control.state(), &defined)
                 .await?;
             start = self.check_topic(&defined).await?;
-            is_stream_checked = defined.stream.is_some();
+            is_stream_checked = names_an_address(&defined);
         }
     }
 

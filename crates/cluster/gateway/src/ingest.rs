@@ -104,12 +104,12 @@ impl Client {
         let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
-        let partition = home_of(
-            &state,
-            known,
-            &first.producer,
-            self.input_partitions().await?,
-        );
+        crate::sinks::outbox::check_writer(&state, known, &first.producer)?;
+        let partitions = match state.input_partitions() {
+            Some(count) => count,
+            None => self.input_partitions().await?,
+        };
+        let partition = home_of(&state, known, &first.producer, partitions);
         let refusal = self.refusal(
             &state,
             known,
@@ -134,7 +134,7 @@ impl Client {
     /// show that: this gateway's clock would not notice if its machine had been suspended.
     pub async fn settle(&self, submitted: Vec<Submitted>) -> Vec<Result<Receipt, Refusal>> {
         let mut marker = pin!(maybe_done(self.state_after_marker(&self.0.confirmations)));
-        let mut outcomes = Vec::with_capacity(submitted.len());
+        let (mut outcomes, mut saved) = (Vec::with_capacity(submitted.len()), 0);
         for Submitted {
             stream,
             count,
@@ -150,9 +150,13 @@ impl Client {
                 }
             };
             let outcome = try_join(saving.outcome(), confirm).await;
-            self.count_records(count, outcome.as_ref().err());
+            match &outcome {
+                Ok(_) => saved += count,
+                Err(refusal) => self.count_records(count, Some(refusal)),
+            }
             outcomes.push(outcome.map(|(receipt, ())| receipt));
         }
+        self.count_records(saved, None);
         outcomes
     }
 
@@ -181,7 +185,9 @@ impl Client {
             with_room.backpressure = Arc::default();
             why = with_room.refusal(stream.id);
         }
-        why.or_else(|| self.overload(state))
+        // Pages matter most under overload, and each sink waits for one record before it sends the next.
+        let is_exempt = || crate::sinks::outbox::is_outbox(state, stream);
+        why.or_else(|| self.overload(state).filter(|_| !is_exempt()))
     }
 
     /// Checks, after records have been saved under `known`, that its name and its columns' names have not
@@ -221,9 +227,8 @@ impl Client {
 
     /// Why all input must be refused, if it must. Views that have been left behind do not count.
     pub(super) fn overload(&self, state: &ControlState) -> Option<String> {
-        let lag = self.0.backlog.age(state);
-        let behind = || format!("the views are {:.1} s behind the input", lag.as_secs_f64());
-        (lag > timing::MAX_INGEST_LAG).then(behind)
+        let lag = self.0.backlog.excessive_age(state)?.as_secs_f64();
+        Some(format!("the views are {lag:.1} s behind the input"))
     }
 
     /// The producer of the records that come to this gateway without numbers.

@@ -30,8 +30,10 @@ pub const PACED_ROUND_INTERVAL: Duration = Duration::from_millis(250);
 const SHARED_TASKS: usize = 4;
 const APART_TASKS: usize = 4;
 const TASKS_IN_A_SET: usize = SHARED_TASKS + APART_TASKS;
+/// Critical views' prompt, shared lanes have tasks of their own, since thousands of others may be due at once.
+const FIRST_CRITICAL_TASK: usize = CLASSES.len() * TASKS_IN_A_SET;
 /// The task for subscriptions to `skewproof.producers`, which is the last.
-pub const PRODUCERS_TASK: usize = CLASSES.len() * TASKS_IN_A_SET;
+pub const PRODUCERS_TASK: usize = FIRST_CRITICAL_TASK + SHARED_TASKS;
 
 /// The class of a client's subscription.
 pub fn class_at(pace: &Pace) -> Class {
@@ -58,8 +60,11 @@ pub fn kind(lane: usize) -> Lane {
 }
 
 /// The task that runs one lane of a view.
-pub fn task(view: ViewId, lane: usize) -> usize {
-    let first = class(lane) as usize * TASKS_IN_A_SET;
+pub fn task(view: ViewId, is_critical: bool, lane: usize) -> usize {
+    let first = match is_critical && lane == SHARED {
+        true => FIRST_CRITICAL_TASK,
+        false => class(lane) as usize * TASKS_IN_A_SET,
+    };
     first
         + match kind(lane) {
             Lane::Shared => view as usize % SHARED_TASKS,
@@ -70,7 +75,7 @@ pub fn task(view: ViewId, lane: usize) -> usize {
 /// Where a task runs. A round of any lane but a prompt, shared one may go on for long without a pause.
 pub fn thread(task: usize) -> Thread {
     match task {
-        ..SHARED_TASKS | PRODUCERS_TASK => Thread::Shared,
+        ..SHARED_TASKS | FIRST_CRITICAL_TASK.. => Thread::Shared,
         _ => Thread::Own,
     }
 }

@@ -60,6 +60,8 @@ impl Pinned {
 
 /// Holds the newest version that `state` has of something, until it is dropped.
 pub struct Pin {
+    /// Set if the control state holds this version instead, and no pin is counted.
+    held: Option<Version>,
     pinned: Pinned,
     pins: Pins,
     pub state: Arc<ControlState>,
@@ -97,7 +99,18 @@ impl Pins {
             self.crowded_out.fetch_max(version, Relaxed);
         }
         Pin {
+            held: None,
             pinned,
+            pins: self.clone(),
+            state,
+        }
+    }
+
+    /// Stands for a version of `view` that is held for sinks. Its reader is offered no later one.
+    pub fn held_otherwise(&self, state: Arc<ControlState>, view: ViewId, version: Version) -> Pin {
+        Pin {
+            held: Some(version),
+            pinned: Pinned::View(view),
             pins: self.clone(),
             state,
         }
@@ -148,7 +161,7 @@ impl Pins {
             });
             let views = (!pins.contains_key(&Pinned::Everything)).then(|| PinnedFor {
                 views: BTreeSet::from_iter(views),
-                all_ordinary: false,
+                ordinary: Vec::new(),
             });
             hold.pin(*version, views.as_ref(), &state.layout);
         }
@@ -158,7 +171,7 @@ impl Pins {
 
 impl Pin {
     pub fn version(&self) -> Version {
-        self.pinned.head(&self.state)
+        self.held.unwrap_or_else(|| self.pinned.head(&self.state))
     }
 
     /// Whether the version has been given up to keep within the budget for pins.
@@ -168,7 +181,12 @@ impl Pin {
 
     /// Holds the newest version too, which may be this one.
     pub fn newest(&self) -> Self {
-        self.pins.pin_newest(|_| self.pinned)
+        match (self.held, self.pinned) {
+            (Some(held), Pinned::View(view)) => {
+                self.pins.held_otherwise(self.state.clone(), view, held)
+            }
+            _ => self.pins.pin_newest(|_| self.pinned),
+        }
     }
 
     /// The version's logged time.
@@ -186,6 +204,9 @@ impl Pin {
 
 impl Drop for Pin {
     fn drop(&mut self) {
+        if self.held.is_some() {
+            return;
+        }
         let mut counts = lock(&self.pins.counts);
         let pins = counts.entry(self.version()).or_default();
         let count = pins.entry(self.pinned).or_insert(1);

@@ -23,6 +23,7 @@ use skewproof_query::OnError;
 use skewproof_serve::{Cells, Request, Response, Responses, Unavailable};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep};
+use tracing::Level;
 
 use crate::Cost;
 use crate::copies::Choices;
@@ -49,7 +50,7 @@ pub struct Remote<'a> {
 pub struct Provider {
     /// The view itself, or a shared view.
     pub view: ViewId,
-    on_error: OnError,
+    pub on_error: OnError,
 }
 
 impl Provider {
@@ -337,7 +338,7 @@ async fn tell_departures(
 ) -> Infallible {
     let mut epoch = asked_under.layout.epoch;
     loop {
-        let state = control.until(|state| state.layout.epoch != epoch).await;
+        let state = control.layout_after(epoch).await;
         let may_answer = holders(&state, view, grid);
         // Dropping the sender is the signal.
         calls.retain(|worker, _| may_answer(worker));
@@ -435,12 +436,23 @@ impl Cells for RemoteCells<'_> {
             departures,
         );
         let (choices, cost) = (self.choices.clone(), self.cost.clone());
+        let traced = (self.reader.is_some() && tracing::enabled!(target: "stages", Level::TRACE))
+            .then(|| (self.remote.endpoint.clone(), self.remote.pin.time_micros()))
+            .filter(|_| version == self.version());
+        let trace = move |stage: &str| {
+            if let Some((endpoint, cut_micros)) = &traced {
+                let age_us = endpoint.host().wall_micros().saturating_sub(*cut_micros);
+                tracing::trace!(target: "stages", version, age_us, "{stage}");
+            }
+        };
+        trace("asked");
         async move {
             let answers = tokio::select! {
                 biased;
                 never = watching => match never {},
                 answers = answers => answers?,
             };
+            trace("answered");
             let (mut responses, mut changes) = (Vec::new(), Vec::new());
             for answered in answers {
                 responses.extend(answered.responses);

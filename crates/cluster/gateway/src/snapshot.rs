@@ -139,7 +139,9 @@ impl Snapshot {
         let rows = pin.state.provided(rows);
         let memory = ReadMemory::new(client.0.memory.clone());
         let rows = match read {
-            Read::Export(_, outlet) if is_export(&rows) => outlet.export(&rows, &cells).await?,
+            Read::Export(_, outlet) if is_export(&rows) => {
+                outlet.export(&rows, &cells, &memory).await?
+            }
             Read::Rows(_) | Read::Export(..) => {
                 skewproof_serve::select(&rows, &cells, &memory).await?
             }

@@ -105,6 +105,10 @@ impl Client {
     ) -> Result<Option<TopicStart>, SqlError> {
         (defined.stream.iter()).try_for_each(|stream| stream.check_captured_version())?;
         let topic = (defined.stream.as_ref()).and_then(|stream| stream.topic.clone());
+        let topic = match defined.sink.as_ref().map(|it| &it.destination) {
+            Some(skewproof_query::Destination::Topic(topic)) => Some(Topic::clone(topic)),
+            _ => topic,
+        };
         match topic.zip(self.0.topic_check.get()) {
             Some((topic, check)) => check(topic).await.map(Some),
             None => Ok(None),

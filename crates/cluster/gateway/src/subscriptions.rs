@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{ControlState, timing};
-use skewproof_query::{Selection, View};
+use skewproof_query::{Selection, SqlError, View};
 use skewproof_serve::{Class, Lane, Leaver, Pace, Standing, Subscriber, Subscription, Unavailable};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -114,7 +114,15 @@ impl Client {
 
     fn send(&self, request: Subscribe) {
         let task = match request.destination() {
-            Some((provider, lane, _)) => lanes::task(provider.view, lane),
+            Some((provider, lane, _)) => {
+                let state = self.0.control.state();
+                let view = state.layout.views.get(&provider.view);
+                lanes::task(
+                    provider.view,
+                    view.is_some_and(|it| it.options.is_critical()),
+                    lane,
+                )
+            }
             None => lanes::PRODUCERS_TASK,
         };
         // A subscriber that is dropped tells its reader so.
@@ -202,8 +210,11 @@ impl Target {
             let may_succeed = |state: &ControlState| {
                 failed.is_empty() || view.as_ref().is_none_or(|view| is_whole(state, view))
             };
+            // A read may be waiting for what has just been kept, and an idle cluster cuts few versions.
+            let is_awaited = !idle && failed.is_empty() && self.has_new_polls();
             let due = |state: &ControlState| {
                 ending(state).is_some()
+                    || is_awaited
                     || (!idle && pinned.head(state) > after && may_succeed(state))
             };
             let state = tokio::select! {
@@ -212,24 +223,14 @@ impl Target {
                     self.subscribe(&client, request);
                     continue;
                 }
-                state = client.0.control.until(due) => state,
+                state = client.0.control.until_for(view.as_ref().map(|it| it.id), due) => state,
                 () = sleep(timing::SURVIVORS_ROUND_INTERVAL), if !failed.is_empty() => {
                     self.keep_up(&client, &mut failed).await;
                     continue;
                 }
             };
             if let Some(error) = ending(&state) {
-                requests.close();
-                while let Ok(request) = requests.try_recv() {
-                    self.subscribe(&client, request);
-                }
-                return match self {
-                    // Each subscriber gets its own view's error, or that view's new provider.
-                    Self::View { mut standing, .. } => {
-                        (standing.release(|_| true).into_iter()).for_each(|it| client.place(it))
-                    }
-                    Self::Producers(mut producers) => producers.feed.close(error),
-                };
+                return self.end(&client, requests, error);
             }
             let pin = later
                 .take()
@@ -258,6 +259,20 @@ impl Target {
                     backoff.pause().await;
                 }
             }
+        }
+    }
+
+    fn end(mut self, client: &Client, mut requests: UnboundedReceiver<Subscribe>, error: SqlError) {
+        requests.close();
+        while let Ok(request) = requests.try_recv() {
+            self.subscribe(client, request);
+        }
+        match self {
+            // Each subscriber gets its own view's error, or that view's new provider.
+            Self::View { mut standing, .. } => {
+                (standing.release(|_| true).into_iter()).for_each(|it| client.place(it))
+            }
+            Self::Producers(mut producers) => producers.feed.close(error),
         }
     }
 
@@ -394,6 +409,11 @@ impl Target {
             Self::View { lane, .. } => *lane,
             Self::Producers(_) => lanes::SHARED,
         }
+    }
+
+    fn has_new_polls(&self) -> bool {
+        lanes::class(self.lane()) == Class::Polled
+            && matches!(self, Self::View { standing, .. } if standing.has_newcomers())
     }
 
     fn is_idle(&self) -> bool {

@@ -30,6 +30,11 @@ pub trait Host: Send + Sync + 'static {
     /// already. The simulator, whose clock stands still during a computation, charges for it here.
     fn note_work(&self, _work: Work) {}
 
+    /// How many threads of its own a role may start for work that can wait. A simulated machine has none.
+    fn spare_threads(&self) -> usize {
+        0
+    }
+
     /// What this process has used.
     fn usage(&self) -> Usage;
 

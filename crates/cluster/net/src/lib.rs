@@ -13,6 +13,7 @@
 mod activity;
 mod dispatch;
 mod endpoint;
+mod errands;
 mod frames;
 mod heartbeats;
 mod host;
@@ -32,6 +33,7 @@ pub mod versions;
 pub use activity::{Activity, ConnectionState, Signal};
 pub use dispatch::dispatch;
 pub use endpoint::{Caller, Endpoint, Incoming, lock};
+pub use errands::{Retrace, Scan, ScanPage, Stretch};
 pub use frames::{FrameRows, SentFrames, send_frames};
 pub use heartbeats::heartbeats;
 pub use host::{Host, Usage, Work};

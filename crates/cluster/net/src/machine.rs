@@ -51,6 +51,10 @@ impl Host for Machine {
         since_epoch.as_micros().try_into().unwrap_or(i64::MAX)
     }
 
+    fn spare_threads(&self) -> usize {
+        std::thread::available_parallelism().map_or(0, |cores| cores.get() / 2)
+    }
+
     fn usage(&self) -> Usage {
         Usage {
             cpu_seconds: seconds(ClockId::ProcessCPUTime),

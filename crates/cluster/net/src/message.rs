@@ -133,6 +133,15 @@ pub enum Notice {
     LinkTest(LinkTest),
     /// Worker to coordinators: a sample of the rows that a cell of this view stores.
     Stored(ViewId, CellId, StoredCell),
+    /// Gateway to router: the errand with this number is no longer wanted.
+    EndErrand(u64),
+    /// Leader to routers: route these views' rows again, since some that were deferred are lost.
+    RouteAgain {
+        /// Each view, with the first version that it lacks.
+        views: BTreeMap<ViewId, Version>,
+        /// The last version to route.
+        through: Version,
+    },
 }
 
 /// A message that is answered with a [`Reply`].
@@ -152,7 +161,7 @@ pub enum Call {
     /// A source of history to a new cell's worker.
     Load(Load),
     /// Router to worker: rows of this view that were left out of their frames.
-    Deferred(ViewId, Vec<DeferredRows>),
+    Deferred(Vec<ViewId>, Vec<DeferredRows>),
     /// Router to worker: a stride's rows for the views that are not prompt.
     Late(LateRows),
     /// Gateway to router: a question about the part of this input partition that `version` holds.
@@ -186,6 +195,10 @@ pub enum Call {
         /// Which request it is.
         request: skewproof_input::RequestId,
     },
+    /// Gateway to router: about the replica that the gateway gives this number.
+    Retrace(u64, crate::Retrace),
+    /// Gateway to router: of the scan with this number, the page with that. The first call says what to scan.
+    Records(u64, u64, Option<Box<crate::Scan>>),
 }
 
 /// What a gateway can ask a router about the input in one version.
@@ -229,6 +242,10 @@ pub enum Reply {
     Rebuildable(Result<(), String>),
     /// The answer to [`Call::Duplicates`], or `None` if the router will never know.
     Duplicates(Option<u64>),
+    /// The call failed for this reason, and would again.
+    Impossible(String),
+    /// The answer to [`Call::Records`].
+    Records(Result<crate::ScanPage, skewproof_query::SqlError>),
 }
 
 /// One router's rows for one worker in one version.
@@ -453,6 +470,10 @@ pub struct NodeReport {
     pub failed_reads: u64,
     /// The error of the last of those.
     pub read_error: String,
+    /// Whether it was the store's marker that could not be read.
+    pub lacks_marker: bool,
+    /// Rises each time that a router has read that marker, as it does while the leader has trouble with the store.
+    pub marker_reads: u64,
     /// A worker's counters for each view that it has worked for, in order of id.
     pub views: Vec<ViewWork>,
     /// The layout under which the node last looked at its views.
@@ -566,16 +587,20 @@ pub struct ViewWork {
     pub waited: Duration,
     /// The encoded size of the rows that the cells are in the middle of applying.
     pub applying_bytes: u64,
-    /// Whether the next version lacks rows that a router has deferred.
-    pub awaits_rows: bool,
+    /// The next version, if that lacks rows which a router has deferred.
+    pub awaited: Option<Version>,
     /// Time spent answering reads.
     pub read_seconds: f64,
+    /// The rows of other views that have been compared in order to find its input.
+    pub compared_rows: u64,
     /// The memory that the view's cells now use.
     pub state_bytes: u64,
     /// The part of that which counts towards limits. A copy made by a migration does not.
     pub limited_bytes: u64,
     /// The part that undo records take, which does not count either.
     pub undo_bytes: u64,
+    /// The part of `limited_bytes` that the cells would give up, by freezing rows, if others needed it.
+    pub freezable_bytes: u64,
     /// Set while the layout names cells that the worker has dropped.
     pub setback: Option<Setback>,
     /// The rows that those cells now store.
@@ -587,4 +612,15 @@ pub struct ViewWork {
     /// The plan of the newest pending in-place repartition, and an estimate of the time needed to
     /// insert its rows.
     pub repartition: Option<(GridId, Duration)>,
+}
+
+impl ViewWork {
+    /// A worker may pass its memory limit by this much for rows that are about to freeze, or for the copies that
+    /// recent versions keep of frozen ones.
+    pub const FREEZING_SLACK_BYTES: u64 = 256 << 20;
+
+    /// The memory that the cells cannot do without.
+    pub fn needed_bytes(&self) -> u64 {
+        self.limited_bytes.saturating_sub(self.freezable_bytes)
+    }
 }

@@ -52,9 +52,7 @@ fn outline(layout: &Layout) -> u64 {
 impl Patch {
     /// The patch that turns `old` into `new`.
     pub fn between(old: &Layout, new: &Layout) -> io::Result<Self> {
-        let changed = (new.views.iter()).filter(|(id, it)| old.views.get(id) != Some(it));
-        let gone = old.views.keys().filter(|id| !new.views.contains_key(id));
-        let views = Vec::from_iter(changed.map(|(id, _)| id).chain(gone).copied());
+        let views = new.views.changed_since(&old.views);
         let (known, news) = (part(old, &views), part(new, &views));
         let level = zstd::DEFAULT_COMPRESSION_LEVEL;
         let mut encoder = zstd::Encoder::with_ref_prefix(Vec::new(), level, &known)?;

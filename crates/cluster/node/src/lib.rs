@@ -127,6 +127,16 @@ pub async fn run_client(
     Ok(client)
 }
 
+/// Runs a gateway's sinks on a thread of their own. It returns only if that fails.
+pub async fn run_sinks(
+    client: Client,
+    receivers: Arc<dyn skewproof_gateway::Receivers>,
+) -> anyhow::Result<()> {
+    let sinks = Box::pin(async move { match client.run_sinks(receivers).await {} });
+    let ended = start(Thread::Own, sinks, &Handle::current())?;
+    ended.await.context("the sinks' thread panicked")?
+}
+
 /// Starts a gateway's task, and returns its outcome. Spare threads in the runtime would not make a long
 /// poll harmless: if the thread that was watching the sockets and timers takes it, no other takes over.
 fn start(

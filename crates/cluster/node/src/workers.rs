@@ -12,7 +12,10 @@ use tokio::runtime::{Builder, Handle};
 use tokio::sync::mpsc;
 use tokio::task::{JoinSet, LocalSet};
 
-use crate::{INBOX_MESSAGES, NAME_LOOKUPS, NodeConfig, NodeSetup, spawn_thread};
+use crate::{NAME_LOOKUPS, NodeConfig, NodeSetup, spawn_thread};
+
+/// A full inbox drops frames too, so it has room for the calls of thousands of views at the end of a stride.
+const THREAD_INBOX_MESSAGES: usize = 16 << 10;
 
 type Outcomes = mpsc::UnboundedSender<anyhow::Result<()>>;
 
@@ -31,7 +34,7 @@ pub async fn on_threads<F: Future<Output = anyhow::Result<()>> + 'static>(
         let first = setup.open_on(machine.clone())?;
         let others = (1..count).map(|thread| first.on_thread(thread, machine.clone()));
         let endpoints = Vec::from_iter([first.clone()].into_iter().chain(others));
-        let channels = (0..count).map(|_| mpsc::channel(INBOX_MESSAGES));
+        let channels = (0..count).map(|_| mpsc::channel(THREAD_INBOX_MESSAGES));
         let (inboxes, receivers): (Vec<_>, Vec<_>) = channels.unzip();
         let mut workers = endpoints.clone().into_iter().zip(receivers);
         for threads_left in (1..=threads.min(count.into())).rev() {

@@ -56,7 +56,10 @@ impl Archiver {
                         Ok(start) => start,
                         Err(_) => &self.blobs.read(self.task.point.partitions[index]).await?,
                     };
-                    archive.damaged.extend(known.seen.streams());
+                    let origin = retention.origin.as_ref().unwrap_or(&self.task.point);
+                    for stream in known.seen.streams() {
+                        archive.lose(stream, origin.time_micros);
+                    }
                 }
             }
         }
@@ -72,7 +75,7 @@ impl Archiver {
             // Repeats cannot be told from new records without it, so no view could read those that follow it.
             Err(why) => {
                 tracing::error!("the start of input partition {index} is lost: {why}");
-                self.task.streams.iter().for_each(|id| archive.lose(*id));
+                (self.task.streams.iter()).for_each(|id| archive.lose(*id, point.time_micros));
                 self.later_start().await
             }
         };

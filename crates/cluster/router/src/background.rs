@@ -1,6 +1,7 @@
 //! A router's background jobs: sending history to new cells, saving its partitions for a
 //! checkpoint, archiving input, telling whether a view could be built again, and logging a halt.
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use futures::FutureExt;
@@ -16,12 +17,13 @@ use skewproof_net::{Caller, Endpoint, Reply, SourceReport};
 use skewproof_transfer::{Blobs, Destinations, Jobs, Pace, StateSender};
 
 use crate::archiver::Archiver;
+use crate::crew::Crew;
 use crate::derived::Snapshot;
-use crate::history::History;
+use crate::errands::Means;
+use crate::history::{Convoys, History};
 use crate::padding;
 use crate::partition_reader::PartitionReader;
 use crate::recent::Recent;
-use crate::turns::Queues;
 use crate::{filters, origin};
 
 /// A check that is still running after this many more have been started is given up.
@@ -33,8 +35,9 @@ pub struct Background {
     blobs: Blobs,
     control: Control,
     pub pace: Pace,
+    pub crew: Crew,
     destinations: Destinations,
-    queues: Queues,
+    convoys: Rc<Convoys>,
     /// The running jobs. One that may be started again returns its key.
     jobs: Jobs<Job, Option<Job>>,
     /// The epoch of the last layout that was adopted.
@@ -47,6 +50,7 @@ pub struct Background {
 enum Job {
     /// A build's source, and how many times it had been taken over when this router got it.
     History(GridId, usize, Option<u32>),
+    Convoys,
     SavePartition(u32),
     LogFilter(u32),
     /// The version at which the archiving began, and a partition.
@@ -59,24 +63,53 @@ enum Job {
 
 impl Background {
     pub fn new(endpoint: Endpoint, log: Arc<dyn Log>, blobs: Blobs, control: Control) -> Self {
+        let (pace, mut jobs) = (Pace::default(), Jobs::default());
+        let crew = Crew::new(endpoint.host());
+        let convoys = Rc::new(Convoys::new(
+            control.clone(),
+            log.clone(),
+            blobs.clone(),
+            pace.clone(),
+            crew.clone(),
+        ));
+        let running = convoys.clone();
+        jobs.start(Job::Convoys, async move { match running.run().await {} });
         Self {
             endpoint,
             log,
             blobs,
             control,
-            pace: Pace::default(),
+            pace,
             destinations: Destinations::default(),
-            queues: Queues::default(),
-            jobs: Jobs::default(),
+            convoys,
+            crew,
+            jobs,
             epoch: 0,
             checks: 0,
         }
+    }
+
+    /// Whether some job takes a slice of time whenever the router yields.
+    pub fn is_busy(&self) -> bool {
+        self.pace.has_long_jobs() || !self.convoys.is_idle()
     }
 
     /// Runs the jobs until one of them ends. Cancel-safe.
     pub async fn run(&mut self) {
         if let Some(ended) = (&mut self.jobs).await {
             self.jobs.retain(|job| *job != ended);
+        }
+    }
+
+    pub fn means(&self) -> Means {
+        Means {
+            convoys: self.convoys.clone(),
+            room: tokio::sync::Semaphore::new(crate::errands::MAX_LARGE_STAND_INS).into(),
+            endpoint: self.endpoint.clone(),
+            log: self.log.clone(),
+            blobs: self.blobs.clone(),
+            control: self.control.clone(),
+            pace: self.pace.clone(),
         }
     }
 
@@ -112,13 +145,17 @@ impl Background {
                         to,
                         ..
                     } => {
-                        let (log, blobs) = (self.log.clone(), self.blobs.clone());
-                        let is_critical = deployment.is_never_suspended();
-                        let queue = self.queues.of(&*log, *partition, is_critical);
-                        History::new(log, blobs, pace, deployment, (build, index), state_sender)
-                            .reading_in_turn(queue)
-                            .deliver((*partition, *from, *to), recent, control)
-                            .boxed_local()
+                        let (convoys, blobs) = (self.convoys.clone(), self.blobs.clone());
+                        History::new(
+                            convoys,
+                            blobs,
+                            pace,
+                            deployment,
+                            (build, index),
+                            state_sender,
+                        )
+                        .deliver((*partition, *from, *to), recent, control)
+                        .boxed_local()
                     }
                     HistorySource::Views { slices, .. } => {
                         let slices = Slices {
@@ -129,7 +166,9 @@ impl Background {
                             .deliver(endpoint.clone(), control, slices)
                             .boxed_local()
                     }
-                    HistorySource::Cell(_) | HistorySource::Checkpoint { .. } => continue,
+                    HistorySource::Cell(_)
+                    | HistorySource::Checkpoint { .. }
+                    | HistorySource::Attach { .. } => continue,
                 };
                 let delivery = self.pace.charged(deployment.view.id, delivery);
                 let delivery = match layout.is_favoured(deployment) {
@@ -169,6 +208,7 @@ impl Background {
                 input_bytes,
                 outlasting,
                 end: None,
+                is_attachable: false,
             };
             report_saved(&endpoint, saved);
             None

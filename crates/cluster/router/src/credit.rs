@@ -66,7 +66,7 @@ pub struct Credit {
     /// The best recent one-second throughput during which no version was late, and when it was
     /// measured.
     proof: Option<(Instant, usize)>,
-    /// Whether some view is moving to a new plan.
+    /// Whether some view is moving to a new plan. Beside a critical view, ordinary ones do not count.
     pub is_migrating: bool,
 }
 

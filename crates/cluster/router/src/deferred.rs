@@ -14,7 +14,8 @@
 //! takes only the first copy of each.
 //!
 //! If this router is lost, or drops a queue that has grown too long, the cells wait for ever. The
-//! coordinator sees from the heartbeats that nobody has those rows, and has the view built again.
+//! coordinator sees from the heartbeats that nobody has those rows. It has the view built again, or the rows
+//! read from the log and queued here once more (see `rerouting.rs`).
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, VecDeque};
@@ -29,15 +30,18 @@ use skewproof_hypercube::Traffic;
 use skewproof_input::{Fresh, Malformed};
 use skewproof_net::{Call, DeferredRows, Endpoint, Reply};
 use skewproof_transfer::{Jobs, Pace, Workload};
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::sleep;
 
 use crate::frames::CompiledView;
 use crate::partition_reader::Closed;
 use crate::portions::{Portion, divide};
+use crate::rerouting::Reread;
 
 /// The most input that is kept for deferred views. They share it.
 const MAX_BYTES: u64 = 128 << 20;
+/// The same for views that might not survive being built again. Their own input is refused meanwhile.
+pub const MAX_BYTES_FOR_ONLY_COPIES: u64 = 2 << 30;
 /// And besides that, the most that is kept of large statements.
 const MAX_STATEMENT_BYTES: u64 = 1 << 30;
 /// Versions are routed together until they have this many records, to save round trips.
@@ -47,7 +51,7 @@ const BATCH_RECORDS: usize = 32 << 10;
 const BATCH_BYTES: usize = 8 << 20;
 /// How many deliveries of more than [`BATCH_BYTES`] may be on their way. More would fill the queue to
 /// a worker, which then drops them and the frames behind them.
-const MAX_LARGE_DELIVERIES: usize = 2;
+pub const MAX_LARGE_DELIVERIES: usize = 2;
 /// A batch of versions is also ended at this number, so that a costly view shows progress.
 const BATCH_VERSIONS: usize = 16;
 
@@ -61,6 +65,8 @@ struct Input {
     decoded_bytes: usize,
     /// The size of all the input that had been deferred before this.
     before: Sizes,
+    /// If it has been read again, this keeps the reading from running far ahead.
+    _turn: Option<OwnedSemaphorePermit>,
 }
 
 /// The packed size of some input.
@@ -136,6 +142,28 @@ impl Deferred {
         layout: &Arc<Layout>,
         partitions: Vec<Closed>,
     ) -> Result<(), Malformed> {
+        self.queue(views, cut, layout, partitions, None)
+    }
+
+    /// Queues a version that has been read again, for those of its views that `now` has the same cells of.
+    pub fn add_reread(&mut self, mut it: Reread, now: &Layout) -> Result<(), Malformed> {
+        let has_cells = |view: &ViewId| {
+            now.views
+                .get(view)
+                .is_some_and(|view| view.emptied_at <= it.layout.epoch)
+        };
+        it.views.retain(has_cells);
+        self.queue(&it.views, &it.cut, &it.layout, it.partitions, Some(it.turn))
+    }
+
+    fn queue(
+        &mut self,
+        views: &[ViewId],
+        cut: &Cut,
+        layout: &Arc<Layout>,
+        partitions: Vec<Closed>,
+        _turn: Option<OwnedSemaphorePermit>,
+    ) -> Result<(), Malformed> {
         if views.is_empty() {
             return Ok(());
         }
@@ -153,8 +181,17 @@ impl Deferred {
             let mut report = self.endpoint.report();
             report.large_statement = report.large_statement.max(cut.version);
         }
-        self.retain(|oldest, _| {
-            before.ordinary - oldest.before.ordinary < MAX_BYTES
+        self.retain(|oldest, view| {
+            let is_spared = layout
+                .views
+                .get(&view)
+                .is_some_and(|it| it.may_be_only_copy());
+            before.ordinary - oldest.before.ordinary
+                < if is_spared {
+                    MAX_BYTES_FOR_ONLY_COPIES
+                } else {
+                    MAX_BYTES
+                }
                 && before.statements - oldest.before.statements < MAX_STATEMENT_BYTES
         });
         let decoded_bytes = entries().map(Fresh::decoded_bytes).sum();
@@ -170,15 +207,17 @@ impl Deferred {
             records,
             decoded_bytes,
             before,
+            _turn,
         });
         for &view in views {
             let is_new = !self.has(view);
-            self.queues
-                .entry(view)
-                .or_default()
-                .borrow_mut()
-                .push_back(input.clone());
-            if is_new {
+            let mut queue = self.queues.entry(view).or_default().borrow_mut();
+            let at = queue.partition_point(|it| it.cut.version <= cut.version);
+            // A version that was read again may be the very one for which the job's large statement waits.
+            let overtakes_job = at < queue.len().min(BATCH_VERSIONS);
+            queue.insert(at, input.clone());
+            drop(queue);
+            if is_new || overtakes_job {
                 let compiled = self.idle.remove(&view);
                 self.start(
                     view,
@@ -275,8 +314,16 @@ impl Deferred {
                 let (routed_by, rows) = routing.await?;
                 compiled = routed_by;
                 time += pace.charged_to(view).saturating_sub(before);
-                let deliver =
-                    |(worker, rows)| deliver(&endpoint, &control, &turns, view, worker, rows);
+                let deliver = |(worker, rows)| {
+                    deliver(
+                        &endpoint,
+                        &control,
+                        &turns,
+                        std::slice::from_ref(&view),
+                        worker,
+                        rows,
+                    )
+                };
                 join_all(rows.into_iter().map(deliver)).await;
             }
             queue.borrow_mut().drain(..versions);
@@ -299,21 +346,18 @@ fn rounds(batch: Vec<Rc<Input>>) -> Vec<Round> {
     rounds.map(<[_]>::to_vec).collect()
 }
 
-/// Sends `rows` until `worker` confirms them, or no longer has a cell of `view`.
-async fn deliver(
+/// Sends `rows` until `worker` confirms them, or no longer has a cell of any of `views`.
+pub async fn deliver(
     endpoint: &Endpoint,
     control: &Control,
     large_deliveries: &Semaphore,
-    view: ViewId,
+    views: &[ViewId],
     worker: WorkerId,
     rows: Vec<DeferredRows>,
 ) {
     let address = |state: &ControlState| {
-        let mut cells = state
-            .layout
-            .views
-            .get(&view)?
-            .all_grids()
+        let mut cells = (views.iter().filter_map(|it| state.layout.views.get(it)))
+            .flat_map(|it| it.all_grids())
             .flat_map(|grid| grid.copies());
         let member = state.layout.workers.get(&worker);
         member
@@ -328,7 +372,7 @@ async fn deliver(
             true => large_deliveries.acquire().await.ok(),
             false => None,
         };
-        let call = Call::Deferred(view, rows.clone());
+        let call = Call::Deferred(views.to_vec(), rows.clone());
         if let Reply::Loaded = endpoint.call(&address, call, time_limit).await {
             return;
         }

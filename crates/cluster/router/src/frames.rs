@@ -56,6 +56,8 @@ pub struct CompiledView {
     graph: JoinGraph,
     /// A sample of the rows routed since the last report.
     traffic: Traffic,
+    /// Whether rows are added to that now.
+    pub is_sampled: bool,
     routes: BTreeMap<GridId, Routes>,
 }
 
@@ -266,6 +268,7 @@ impl CompiledView {
         Self {
             program: Program::new(deployment.view.clone()),
             traffic: Traffic::new(&graph),
+            is_sampled: true,
             graph,
             routes: BTreeMap::new(),
         }
@@ -333,7 +336,9 @@ impl CompiledView {
     ) {
         let inputs = &routable.inputs;
         let label = |row, variable| inputs.value(row, variable).to_string();
-        (self.traffic).observe(inputs.alias(), inputs.len(), &routable.fingerprints, &label);
+        if self.is_sampled {
+            (self.traffic).observe(inputs.alias(), inputs.len(), &routable.fingerprints, &label);
+        }
         let mut send = |split: &RoutedRows<'_>, cells: &[(usize, Placement)], repartition| {
             let encoded = split.encode_each(cells.iter().map(|(index, _)| *index));
             for ((index, cell), rows) in cells.iter().zip(encoded) {

@@ -15,12 +15,15 @@
 mod archiver;
 mod background;
 mod credit;
+mod crew;
 mod deferred;
 mod derived;
+mod errands;
 mod filters;
 mod frames;
 mod history;
 mod intake;
+mod landmarks;
 mod late;
 mod origin;
 mod padding;
@@ -29,10 +32,14 @@ mod portions;
 mod projection;
 mod recent;
 mod recheck;
+mod rerouting;
+mod retrace;
+mod scans;
+mod sifting;
+mod tape;
 mod triage;
-mod turns;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::Poll;
@@ -41,7 +48,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use futures::FutureExt;
 use skewproof_checkpoint::Store;
-use skewproof_control::{ControlState, Cut, Position, Subject, Takers, Version, timing};
+use skewproof_control::{ControlState, Cut, Position, Subject, Takers, Version, ViewId, timing};
 use skewproof_follower::Control;
 use skewproof_input::{Fresh, Seen};
 use skewproof_log::Log;
@@ -54,6 +61,7 @@ use crate::background::Background;
 use crate::credit::Credit;
 use crate::deferred::Deferred;
 use crate::derived::DerivedStreams;
+use crate::errands::Errands;
 use crate::frames::Framer;
 use crate::intake::{Arrival, Intake};
 use crate::late::{Late, Pass};
@@ -65,6 +73,7 @@ use crate::partition_reader::{Closed, PartitionReader};
 const QUIET_TICKS_WHEN_ISOLATED: u32 = 6;
 const PROBES_A_TICK: usize = 3;
 const ENTRIES_BETWEEN_SLICES: usize = 32;
+const MESSAGES_BETWEEN_SLICES: usize = 256;
 const MAX_PARKED_CALLS: usize = 1024;
 
 /// Runs a router. It returns only if the log holds an entry that it cannot decode.
@@ -77,6 +86,8 @@ pub async fn run(
     let (control, follower) = Control::new(log, endpoint.clone());
     let log = control.log();
     let blobs = Blobs::new(store, endpoint.clone());
+    let follows = control.clone();
+    let vouching = blobs.keep_vouching(move || follows.state().checkpoints.store_trouble.is_some());
     let rechecking = recheck::run(log.clone(), blobs.clone(), control.clone());
     let background = Background::new(
         endpoint.clone(),
@@ -88,9 +99,16 @@ pub async fn run(
         state: control.state(),
         adopted_at: Instant::now(),
         deferred: Deferred::new(endpoint.clone(), control.clone(), background.pace.clone()),
-        late: Late::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        late: Late::new(
+            endpoint.clone(),
+            control.clone(),
+            background.pace.clone(),
+            background.crew.clone(),
+        ),
         striders_time: Default::default(),
         derived: DerivedStreams::new(endpoint.clone(), control.clone(), background.pace.clone()),
+        rerouting: rerouting::Rerouting::new(background.means()),
+        errands: Errands::new(background.means()),
         background,
         endpoint,
         log,
@@ -108,8 +126,10 @@ pub async fn run(
     tokio::select! {
         biased;
         result = follower.run() => result,
-        result = router.run(inbox) => result,
+        // Under tokio's budget for a task, hundreds of jobs would leave none for the messages and the input.
+        result = tokio::task::unconstrained(router.run(inbox)) => result,
         never = rechecking => match never {},
+        never = vouching => match never {},
         never = blobs.keep_watch() => match never {},
     }
 }
@@ -124,7 +144,9 @@ struct Router {
     intake: Intake,
     framer: Framer,
     background: Background,
+    errands: Errands,
     deferred: Deferred,
+    rerouting: rerouting::Rerouting,
     late: Late,
     /// The time that frames and deferred rows have taken for views that are not prompt.
     striders_time: std::time::Duration,
@@ -154,12 +176,14 @@ impl Router {
                 state = changes.changed() => self.adopt(state),
                 never = self.derived.run() => match never {},
                 () = self.background.run() => {}
+                () = self.errands.run() => {}
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
                     self.probe_workers();
                     self.watch_workers_if_stalled();
                     self.report_traffic();
                     self.pad_partitions();
+                    self.errands.end_abandoned();
                     self.review_views();
                 }
                 done = self.deferred.run() => {
@@ -167,14 +191,22 @@ impl Router {
                     self.framer.triage.note_work(view, time, records);
                     self.striders_time += time * u32::from(!self.state.layout.is_prompt(view));
                 }
+                reread = self.rerouting.next() => self.deferred.add_reread(reread, &self.state.layout)?,
                 done = self.late.run() => {
                     let (pass, left_out) = done.context("the input of a stride")?;
-                    self.deferred.add(&left_out, &pass.cut, &pass.layout, pass.partitions)?;
+                    if !left_out.is_empty() {
+                        self.deferred.add(&left_out, &pass.cut, &pass.layout, pass.partitions.clone())?;
+                    }
                 }
-                incoming = self.endpoint.receive(&mut inbox) => self.handle(incoming),
+                incoming = self.endpoint.receive(&mut inbox) => {
+                    let endpoint = self.endpoint.clone();
+                    let more = std::iter::from_fn(|| endpoint.try_receive(&mut inbox));
+                    self.handle(incoming);
+                    more.take(MESSAGES_BETWEEN_SLICES).for_each(|it| self.handle(it));
+                }
                 (partition, arrival) = poll_fn(|cx| self.intake.poll(cx, &self.state, read_ahead)) => {
                     self.take(partition, arrival)?;
-                    if self.late.is_routing() || !self.deferred.is_empty() || self.background.pace.has_long_jobs() {
+                    if self.late.is_routing() || !self.deferred.is_empty() || self.background.is_busy() || self.derived.is_busy() {
                         self.take_ready().await?;
                     }
                     // Yield, so that reading a long backlog does not delay cuts and network
@@ -241,11 +273,13 @@ impl Router {
         self.credit.forget_frames(state.frontier());
         if previous.layout.epoch != state.layout.epoch {
             self.credit.is_migrating = state.layout.builds().any(|(view, build)| {
-                view.serving()
-                    .is_some_and(|old| old.plan_id != build.grid.plan_id)
+                // Among thousands of ordinary views, some are always moving.
+                (state.layout.is_urgent(view) || !state.layout.has_critical())
+                    && (view.serving()).is_some_and(|old| old.plan_id != build.grid.plan_id)
             });
             self.framer.adopt(&state.layout);
             self.deferred.adopt(&state.layout);
+            self.late.adopt(&state.layout);
         }
         self.derived.adopt(&state);
         if state.halted.is_some() || self.background.is_halting() {
@@ -271,9 +305,8 @@ impl Router {
     fn take(&mut self, partition: u32, arrival: Arrival) -> anyhow::Result<()> {
         match (arrival, self.intake.readers.get_mut(&partition)) {
             (Arrival::Start(version, state), _) => {
-                self.intake
-                    .readers
-                    .insert(partition, PartitionReader::new(partition, version, state));
+                let reader = PartitionReader::new(partition, version, state);
+                self.intake.readers.insert(partition, reader);
             }
             (Arrival::Entry(entry), Some(reader)) => {
                 let offset = reader.position().offset;
@@ -347,10 +380,7 @@ impl Router {
         }
     }
 
-    fn positions(
-        &self,
-        traffic: Vec<(skewproof_control::ViewId, skewproof_hypercube::Traffic)>,
-    ) -> Notice {
+    fn positions(&self, traffic: Vec<(ViewId, skewproof_hypercube::Traffic)>) -> Notice {
         let readers = &self.intake.readers;
         let positions = readers
             .iter()
@@ -398,6 +428,7 @@ impl Router {
             reader.forget_dropped_streams(&state);
             if cut.checkpoint_attempt.is_some() {
                 self.background.save_partition(*partition, reader);
+                self.errands.landmarks.note(*partition, reader.closed());
             }
         }
         if has_late_rows {
@@ -415,11 +446,25 @@ impl Router {
         Ok(true)
     }
 
+    fn route_again(&mut self, mut views: BTreeMap<ViewId, Version>, through: Version) {
+        // The leader may not have heard yet that this has begun.
+        let queued = self.deferred.oldest().into_iter();
+        for (view, oldest) in queued.chain(self.rerouting.owed()) {
+            if views.get(&view) >= Some(&oldest) {
+                views.remove(&view);
+            }
+        }
+        self.rerouting.start(self.state.clone(), views, through);
+    }
+
     fn send_frames(&mut self, cut: &Cut, partitions: Vec<Closed>) -> anyhow::Result<()> {
         let layout = &self.state.layout;
         let is_behind = |view| self.deferred.has(view);
+        let age_us = || (self.endpoint.host().wall_micros()).saturating_sub(cut.time_micros);
+        tracing::trace!(target: "stages", version = cut.version, age_us = age_us(), "closed");
         let (frames, deferred) = self.framer.frames(layout, cut, &partitions, is_behind)?;
         let sent = skewproof_net::send_frames(&self.endpoint, layout, frames.0, &frames.1);
+        tracing::trace!(target: "stages", version = cut.version, age_us = age_us(), "routed");
         let entries = partitions.iter().flat_map(|reader| &reader.entries);
         let records = entries.map(Fresh::records).sum();
         self.credit.send(cut.version, records, sent, Instant::now());
@@ -444,6 +489,13 @@ impl Router {
         }
         let mut report = self.endpoint.report();
         (report.view_seconds, report.deferred) = (pace.charges(layout), self.deferred.oldest());
+        for (view, version) in self.late.owed().chain(self.rerouting.owed()) {
+            report
+                .deferred
+                .entry(view)
+                .and_modify(|it| *it = version.min(*it))
+                .or_insert(version);
+        }
         let footprints = pace.footprints();
         (report.view_bytes, report.given_up) = (footprints.state_bytes(), footprints.given_up());
         report.is_short_of_memory =
@@ -515,6 +567,16 @@ impl Router {
                 };
                 self.endpoint.reply(&caller, reply);
             }
+            Incoming::Call(caller, Call::Retrace(errand, call)) => {
+                self.errands.retrace(errand, caller, call)
+            }
+            Incoming::Call(caller, Call::Records(errand, page, scan)) => {
+                self.errands.scan(errand, caller, page, scan)
+            }
+            Incoming::Notice(_, Notice::RouteAgain { views, through }) => {
+                self.route_again(views, through)
+            }
+            Incoming::Notice(_, Notice::EndErrand(errand)) => self.errands.end(errand),
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
     }

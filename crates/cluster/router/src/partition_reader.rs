@@ -50,7 +50,7 @@ pub struct PartitionReader {
     /// The last version closed that left no large statement unfinished, and the state at its cut.
     /// Such a state is small enough for the control log.
     without_pieces: Option<Start>,
-    /// What that was at the newest checkpoint, and at each attempt since, by their versions.
+    /// What that was at the checkpoints and attempts whose filters may yet be logged, by their versions.
     at_checkpoints: BTreeMap<Version, Start>,
     uncut: VecDeque<Uncut>,
     /// The duplicate filter at each version that a gateway may still ask about.
@@ -114,14 +114,23 @@ impl PartitionReader {
         self.held.get(&version)
     }
 
-    /// The state to copy to the control log, if the newest checkpoint is ahead of the copy there.
+    /// The state to copy to the control log, if a checkpoint is ahead of the copy there. The copy stays
+    /// behind any rows that may have to be routed again.
     pub fn unlogged_filter(&mut self, control: &ControlState) -> Option<&Start> {
         let newest = control.checkpoints.newest_version(Subject::Partitions);
         let running = (control.checkpoint_attempt.as_ref()).map(|(cut, _)| cut.version);
-        (self.at_checkpoints).retain(|version, _| [newest, running].contains(&Some(*version)));
-        let logged = control.logged_filters.of(self.partition);
-        (self.at_checkpoints.get(&newest?))
-            .filter(|(_, state)| state.position.offset > logged.map_or(0, |it| it.offset()))
+        let logged = control
+            .logged_filters
+            .of(self.partition)
+            .map_or(0, |it| it.offset());
+        let mut oldest = None;
+        self.at_checkpoints.retain(|version, (_, state)| {
+            state.position.offset > logged
+                && (*oldest.get_or_insert(*version) == *version
+                    || [newest, running].contains(&Some(*version)))
+        });
+        let last = newest?.min(control.owed_after().unwrap_or(Version::MAX));
+        Some(self.at_checkpoints.range(..=last).next_back()?.1)
     }
 
     /// How far the partition has been read.

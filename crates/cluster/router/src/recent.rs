@@ -34,8 +34,8 @@ pub struct Routed {
     input: Range<Position>,
     pub plan_id: GridId,
     pub plan: Arc<Plan>,
-    /// Each section's cell, alias and length.
-    sections: Vec<(u32, u32, u32)>,
+    /// Each section's cell and alias, and where its rows are.
+    sections: Vec<(u32, u32, Range<u32>)>,
     rows: Vec<u8>,
 }
 
@@ -56,14 +56,16 @@ impl Routed {
                 .filter(|cell| cell.id == section.cell);
             cell.is_some() && section.repartition.is_none()
         });
-        let rows = Vec::from_iter(sections.iter().map(|(_, section)| &section.rows[..]));
-        let listed = sections.iter().map(|(index, section)| {
-            (
-                *index as u32,
-                section.alias as u32,
-                section.rows.len() as u32,
-            )
-        });
+        let (mut rows, mut place) = (Vec::<&[u8]>::new(), 0..0);
+        let mut listed = Vec::with_capacity(sections.len());
+        for (index, section) in &sections {
+            // Rows that are copied to many cells are kept once.
+            if rows.last() != Some(&&section.rows[..]) {
+                rows.push(&section.rows);
+                place = place.end..place.end + section.rows.len() as u32;
+            }
+            listed.push((*index as u32, section.alias as u32, place.clone()));
+        }
         Self {
             view,
             version,
@@ -71,18 +73,16 @@ impl Routed {
             input: closed.input.clone(),
             plan_id: grid.plan_id,
             plan: grid.plan.clone(),
-            sections: listed.collect(),
+            sections: listed,
             rows: rows.concat(),
         }
     }
 
     /// Each section's cell, alias and rows.
     pub fn sections(&self) -> impl Iterator<Item = (CellIndex, usize, &[u8])> {
-        let mut rest = &self.rows[..];
-        self.sections.iter().map(move |&(cell, alias, length)| {
-            let rows;
-            (rows, rest) = rest.split_at(length as usize);
-            (cell as usize, alias as usize, rows)
+        self.sections.iter().map(|(cell, alias, place)| {
+            let rows = &self.rows[place.start as usize..place.end as usize];
+            (*cell as usize, *alias as usize, rows)
         })
     }
 

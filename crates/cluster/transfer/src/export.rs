@@ -71,7 +71,9 @@ pub async fn export(
         };
         let rows = routable.hand_over(state_sender.cells(), &transfer);
         let own = kept.as_ref().map(|(index, _)| *index);
-        state_sender.carry(rows.without_cell(own)).await;
+        state_sender
+            .carry(rows.only_for(|it| Some(it) != own))
+            .await;
         pace.step().await;
     }
     state_sender.finish().await

@@ -21,8 +21,9 @@ mod shelf;
 
 pub use checkpoint::blobs::Blobs;
 pub use checkpoint::manifest::Manifest;
+pub use checkpoint::moved::Attached;
 pub use checkpoint::restorer::Restorer;
-pub use checkpoint::saver::{Base, Saver};
+pub use checkpoint::saver::{Base, CellSnapshot, Saver};
 pub use export::{export, plan_transfer};
 pub use footprint::{Footprints, Growth, Tally};
 pub use loader::{Loader, Loading};

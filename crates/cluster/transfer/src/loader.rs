@@ -64,9 +64,13 @@ impl Loading {
 #[derive(Default)]
 pub struct Loader {
     by_source: BTreeMap<usize, Arrivals>,
-    /// How many rows of each alias to insert at once.
-    strides: BTreeMap<usize, usize>,
+    /// The rows that go before any load's.
+    first: Arrivals,
+    strides: Strides,
 }
+
+/// How many rows of each alias to insert at once.
+type Strides = BTreeMap<usize, usize>;
 
 /// What has come from one source.
 #[derive(Default)]
@@ -112,24 +116,45 @@ impl Arrivals {
 }
 
 impl Loader {
+    /// Has some encoded rows inserted before any further load is confirmed.
+    pub fn put_first(&mut self, pieces: impl Iterator<Item = (usize, Bytes)>) {
+        self.first.pieces.extend(pieces);
+        self.first.bytes = self.first.pieces.iter().map(|it| it.1.len()).sum();
+        self.first.is_inserting = true;
+    }
+
     /// Takes `load`, and inserts a few more rows from its source. Also returns the size in bytes of
     /// the piece that this step completed, or 0.
     pub fn advance(&mut self, cell: &mut Cell, load: &Load) -> anyhow::Result<(Loading, usize)> {
+        if !self.first.pieces.is_empty() {
+            self.first.insert_some(cell, &mut self.strides)?;
+            return Ok((Loading::Unfinished, 0));
+        }
         let held: usize = self.by_source.values().map(|source| source.bytes).sum();
         let source = self.by_source.entry(load.source).or_default();
         if let Some(answer) = source.receive(load, held < MAX_HELD_BYTES) {
             return Ok((answer, 0));
         }
-        let Some((alias, bytes)) = source.pieces.front().filter(|_| source.is_inserting) else {
+        source.insert_some(cell, &mut self.strides)
+    }
+}
+
+impl Arrivals {
+    fn insert_some(
+        &mut self,
+        cell: &mut Cell,
+        strides: &mut Strides,
+    ) -> anyhow::Result<(Loading, usize)> {
+        let Some((alias, bytes)) = self.pieces.front().filter(|_| self.is_inserting) else {
             return Ok((Loading::Finished, 0));
         };
         let program = cell.program().clone();
         let decode = |bytes: &[u8]| program.decode(*alias, bytes).context("history's rows");
         let mut inputs = decode(bytes)?;
-        let stride = self.strides.entry(*alias).or_insert(FIRST_STRIDE);
-        let (rows, end) = (inputs.len(), inputs.len().min(source.row + *stride));
-        if (source.row, end) != (0, rows) {
-            let chosen: Vec<u32> = (source.row as u32..end as u32).collect();
+        let stride = strides.entry(*alias).or_insert(FIRST_STRIDE);
+        let (rows, end) = (inputs.len(), inputs.len().min(self.row + *stride));
+        if (self.row, end) != (0, rows) {
+            let chosen: Vec<u32> = (self.row as u32..end as u32).collect();
             let mut part = Vec::new();
             inputs.encode(&chosen, &mut part);
             inputs = decode(&part)?;
@@ -141,14 +166,14 @@ impl Loader {
         } else if started.elapsed() < timing::LOAD_STEP / 2 {
             *stride = (*stride).max(2 * inputs.len());
         }
-        source.row = end;
+        self.row = end;
         let mut completed = 0;
         if end == rows {
             completed = bytes.len();
-            source.pieces.pop_front();
-            (source.bytes, source.row) = (source.bytes - completed, 0);
+            self.pieces.pop_front();
+            (self.bytes, self.row) = (self.bytes - completed, 0);
         }
-        match source.pieces.is_empty() {
+        match self.pieces.is_empty() {
             true => Ok((Loading::Finished, completed)),
             false => Ok((Loading::Unfinished, completed)),
         }

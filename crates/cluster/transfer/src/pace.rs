@@ -17,12 +17,14 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{Layout, ViewId, timing};
+use skewproof_join::has_paused_for_bytes;
 use skewproof_net::{Host, Setback, Work};
 use skewproof_slice::Sliced;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep};
 
 use crate::Footprints;
+use crate::shelf::ABSENT_PAUSE;
 
 /// Ends a slice even if the clock stands still, as the simulator's does.
 const MAX_STEPS_IN_A_SLICE: u32 = 256;
@@ -233,6 +235,20 @@ impl Pace {
         }
         drop((work, growth, overrun_turn));
         (self.footprints().give_up(view, Setback::Expressions)).await
+    }
+
+    /// Runs `work` in steps, and waits for any bytes of segments that it finds absent.
+    pub(crate) async fn with_segments<T: 'static>(&self, work: impl FnOnce() -> T + 'static) -> T {
+        // Only small values can pass to and from a computation's stack.
+        let work = Box::new(work);
+        let mut work = Sliced::new(move || Box::new(work()));
+        loop {
+            match work.step() {
+                Some(result) => return *result,
+                None if has_paused_for_bytes() => sleep(ABSENT_PAUSE).await,
+                None => self.step().await,
+            }
+        }
     }
 
     /// A job calls this between its steps. It yields the thread if the current slice is used up.

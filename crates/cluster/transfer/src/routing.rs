@@ -69,7 +69,13 @@ pub struct RoutedRows<'a> {
     rows: Vec<Vec<u32>>,
 }
 
-impl RoutedRows<'_> {
+impl<'a> RoutedRows<'a> {
+    /// Gives all of `inputs` to a single cell.
+    pub fn all(inputs: &'a Inputs) -> Self {
+        let rows = vec![(0..inputs.len() as u32).collect()];
+        Self { inputs, rows }
+    }
+
     /// The alias that the rows belong to.
     pub fn alias(&self) -> usize {
         self.inputs.alias()
@@ -107,10 +113,11 @@ impl RoutedRows<'_> {
         self
     }
 
-    /// Gives `cell` no rows.
+    /// Gives rows only to the cells that pass a test.
     #[must_use]
-    pub fn without_cell(mut self, cell: Option<CellIndex>) -> Self {
-        cell.inspect(|cell| self.rows[*cell].clear());
+    pub fn only_for(mut self, test: impl Fn(CellIndex) -> bool) -> Self {
+        let others = (0..).zip(&mut self.rows).filter(|(cell, _)| !test(*cell));
+        others.for_each(|(_, rows)| rows.clear());
         self
     }
 
@@ -153,13 +160,16 @@ impl RoutedRows<'_> {
     ) -> impl Iterator<Item = Option<Bytes>> {
         let rows = |cell| self.rows.get(cell).map_or(&[][..], Vec::as_slice);
         let all = Vec::from_iter(cells.map(rows));
-        let given = Vec::from_iter(all.iter().copied().filter(|rows| !rows.is_empty()));
+        // Neighbours that are given the same rows, as copies of a small alias are, share one encoding.
+        let runs = Vec::from_iter(all.chunk_by(|a, b| a == b).map(|run| (run[0], run.len())));
+        let given = Vec::from_iter(runs.iter().map(|run| run.0).filter(|it| !it.is_empty()));
         let (mut bytes, mut ends) = (Vec::new(), Vec::with_capacity(given.len()));
         (self.inputs).encode_each(&given, &mut bytes, |end| ends.push(end));
         let (bytes, mut ends, mut start) = (Bytes::from(bytes), ends.into_iter(), 0);
-        all.into_iter().map(move |rows| {
-            let end = rows.first().and_then(|_| ends.next())?;
-            Some(bytes.slice(std::mem::replace(&mut start, end)..end))
+        runs.into_iter().flat_map(move |(rows, cells)| {
+            let end = rows.first().and_then(|_| ends.next());
+            let encoded = end.map(|end| bytes.slice(std::mem::replace(&mut start, end)..end));
+            std::iter::repeat_n(encoded, cells)
         })
     }
 }

@@ -22,7 +22,7 @@ use skewproof_control::{
 };
 use skewproof_net::{Call, Endpoint, Host, Load, Outcome, Reply, SourceAttempt};
 use skewproof_query::View;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
 use crate::RoutedRows;
@@ -72,6 +72,8 @@ pub struct StateSender {
     /// An outbox is sent once it holds this many bytes.
     load_bytes: usize,
     sent_bytes: u64,
+    /// Takes every piece, if the rows are for a single cell that is in no layout.
+    own_cell: Option<mpsc::Sender<(usize, Bytes)>>,
 }
 
 /// What is waiting to go to one cell.
@@ -134,7 +136,29 @@ impl StateSender {
             time_micros: build.time_micros,
             load_bytes: PIECE_BYTES,
             sent_bytes: 0,
+            own_cell: None,
         }
+    }
+
+    /// A sender for a plan of one cell, which the caller has. It also returns the encoded pieces as they
+    /// come, each with its alias.
+    pub fn to_own_cell(
+        endpoint: Endpoint,
+        view: Arc<View>,
+        time_micros: i64,
+    ) -> (Self, mpsc::Receiver<(usize, Bytes)>) {
+        let (own_cell, pieces) = mpsc::channel(1);
+        let sender = Self {
+            outboxes: vec![Vec::new()],
+            endpoint,
+            source: 0,
+            view,
+            time_micros,
+            load_bytes: PIECE_BYTES,
+            sent_bytes: 0,
+            own_cell: Some(own_cell),
+        };
+        (sender, pieces)
     }
 
     /// Makes the sender use fewer, larger loads. A busy worker applies a version between any two
@@ -159,6 +183,12 @@ impl StateSender {
     /// Takes the new cells' rows from `split`, and sends the outboxes that are full.
     pub async fn carry(&mut self, split: RoutedRows<'_>) {
         let (split, mut buffered) = (split.in_range(&self.view, self.time_micros), 0);
+        if let Some(own_cell) = &self.own_cell {
+            for rows in split.encode_in_pieces(0) {
+                // A cell that has gone needs no more.
+                let _ = own_cell.send((split.alias(), rows)).await;
+            }
+        }
         let cells = (0..self.outboxes.len()).filter(|cell| !self.outboxes[*cell].is_empty());
         let encoded = Vec::from_iter(split.encode_each(cells));
         let outboxes = (self.outboxes.iter_mut().enumerate()).filter(|(_, it)| !it.is_empty());
@@ -181,6 +211,29 @@ impl StateSender {
             false => self.load_bytes,
         };
         self.send(|outbox| outbox.bytes >= least_bytes, false).await;
+    }
+
+    /// Sends an empty load to the new cell at `index`, and returns once that has been confirmed.
+    pub(crate) async fn wait_for(&mut self, index: usize) {
+        for outbox in &mut self.outboxes[index] {
+            outbox
+                .load(&self.endpoint, self.source, Vec::new(), false)
+                .await;
+        }
+    }
+
+    /// Sends all that is buffered, if that is more than `bytes`.
+    pub async fn keep_at_most(&mut self, bytes: usize) {
+        if self
+            .outboxes
+            .iter()
+            .flatten()
+            .map(|it| it.bytes)
+            .sum::<usize>()
+            > bytes
+        {
+            self.send(|outbox| outbox.bytes > 0, false).await;
+        }
     }
 
     /// Sends what is still buffered, and returns once the cells have confirmed everything.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::Result;
 use skewproof_query::{Aggregate, Argument, Expr, MAX_PRECISION, Operator, Shape, Type, View};
 
+use crate::migration::edit_views;
 use crate::tree::{self, Value};
 
 /// What `COUNT(*)::numeric` used to be: a BIGINT that was then cast to this type.
@@ -57,24 +58,6 @@ fn widen_columns(view: &mut View) -> bool {
         }
     }
     view.aggregates.len() > before
-}
-
-/// Shows `edit` every copy of every view, and stores those that it says it has changed.
-fn edit_views(state: &mut Value, mut edit: impl FnMut(&mut View) -> bool) -> Result<()> {
-    let mut rewrite = |stored: &mut Value| -> Result<()> {
-        let mut view = crate::migration::decode(stored)?;
-        if edit(&mut view) {
-            *stored = crate::migration::parse(&rmp_serde::to_vec_named(&view)?)?;
-        }
-        Ok(())
-    };
-    let mut outcome = Ok(());
-    tree::visit(state, "**", &mut |value| {
-        if outcome.is_ok() && value["group_keys"].is_number() && value["outputs"].is_array() {
-            outcome = rewrite(value);
-        }
-    });
-    outcome
 }
 
 #[cfg(test)]

@@ -20,6 +20,7 @@ mod declarations;
 mod exporter;
 mod migration;
 pub mod tree;
+mod zero_signs;
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;

@@ -7,9 +7,12 @@
 use anyhow::{Context, Result, ensure};
 use rmpv::Value;
 use skewproof_control::ControlState;
+use skewproof_query::View;
 
 /// As deep as any stored value may be.
 const MAX_DEPTH: usize = u16::MAX as usize;
+/// This crate is not optimised, so a deep expression takes much stack. Only the part in use takes memory.
+const STACK_BYTES: usize = 512 << 20;
 
 /// What has changed since format 25, in order. Each step edits the state with [`crate::tree`].
 const STEPS: &[fn(&mut Value) -> Result<()>] = &[
@@ -56,11 +59,20 @@ fn forget_lost_workers(state: &mut Value) -> Result<()> {
 
 /// The state that an export of format 25 stands for.
 pub fn from_format_25(export: &[u8]) -> Result<ControlState> {
+    std::thread::scope(|scope| {
+        let thread = std::thread::Builder::new().stack_size(STACK_BYTES);
+        let outcome = thread.spawn_scoped(scope, || migrate(export))?.join();
+        outcome.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    })
+}
+
+fn migrate(export: &[u8]) -> Result<ControlState> {
     let mut tree = parse(export)?;
     STEPS.iter().try_for_each(|step| step(&mut tree))?;
     // This reads views as today's type, so it comes after every step.
     crate::counts::widen(&mut tree)?;
     crate::declarations::restore(&mut tree)?;
+    crate::zero_signs::keep(&mut tree)?;
     let state: ControlState =
         decode(&tree).context("this build cannot convert the cluster's state")?;
     ensure!(
@@ -68,6 +80,24 @@ pub fn from_format_25(export: &[u8]) -> Result<ControlState> {
         "the converted state is inconsistent, so no node would start from it"
     );
     Ok(state)
+}
+
+/// Shows `edit` every copy of every view, and stores those that it says it has changed.
+pub(crate) fn edit_views(state: &mut Value, mut edit: impl FnMut(&mut View) -> bool) -> Result<()> {
+    let mut rewrite = |stored: &mut Value| -> Result<()> {
+        let mut view = decode(stored)?;
+        if edit(&mut view) {
+            *stored = parse(&rmp_serde::to_vec_named(&view)?)?;
+        }
+        Ok(())
+    };
+    let mut outcome = Ok(());
+    crate::tree::visit(state, "**", &mut |value| {
+        if outcome.is_ok() && value["group_keys"].is_number() && value["outputs"].is_array() {
+            outcome = rewrite(value);
+        }
+    });
+    outcome
 }
 
 pub(crate) fn parse(mut bytes: &[u8]) -> Result<Value> {

@@ -4,22 +4,25 @@
 //! Exports and saves work on a snapshot that is taken between two versions, so the cells go on
 //! applying versions meanwhile.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use skewproof_checkpoint::Store;
 use skewproof_control::{
     CellId, CheckpointAttempt, CheckpointPart, GridId, HistorySource, Layout, Placement, Saved,
     Version, ViewId, WorkerId,
 };
 use skewproof_hypercube::Routes;
-use skewproof_join::{MovedKeys, Program, Shelf, join_graph};
+use skewproof_join::{Cell, MovedKeys, Program, join_graph};
 use skewproof_net::{Endpoint, SourceReport};
 use skewproof_transfer::{
-    Base, Blobs, Destinations, Jobs, Pace, Restorer, Saver, StateSender, WorkerShelf, export,
-    plan_transfer,
+    Attached, Base, Blobs, CellSnapshot, Destinations, Jobs, Pace, Restorer, Saver, StateSender,
+    WorkerShelf, export, plan_transfer,
 };
 
 use crate::cells::Cells;
@@ -34,11 +37,15 @@ pub struct Background {
     /// What each cell saved in recent attempts. The next attempt names the one that became a
     /// checkpoint, and uses it as its base.
     bases: BTreeMap<(CellId, Version), Base>,
+    attached: Rc<RefCell<Vec<AttachedCell>>>,
     /// The version of the newest checkpoint attempt.
     attempt: Version,
     /// How many cells are being saved for it.
     saving: usize,
 }
+
+/// A cell that a job has put together, and the base for its first checkpoint.
+type AttachedCell = (CellId, Cell, Option<Base>);
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Job {
@@ -61,13 +68,14 @@ impl Background {
             destinations: Destinations::default(),
             jobs: Jobs::default(),
             bases: BTreeMap::new(),
+            attached: Rc::default(),
             attempt: 0,
             saving: 0,
         }
     }
 
     /// Where cells put their segments.
-    pub fn shelf(&self) -> Arc<dyn Shelf> {
+    pub fn shelf(&self) -> Arc<WorkerShelf> {
         self.shelf.clone()
     }
 
@@ -167,14 +175,12 @@ impl Background {
         for (deployment, build) in layout.builds() {
             for (source, kind) in build.sources.iter().enumerate() {
                 let (grid, view) = (build.grid.id, &deployment.view);
-                let HistorySource::Checkpoint {
-                    worker,
-                    version,
-                    manifests,
-                    saved_by,
-                } = kind
-                else {
-                    continue;
+                let (worker, saved_by) = match kind {
+                    HistorySource::Checkpoint {
+                        worker, saved_by, ..
+                    } => (worker, saved_by),
+                    HistorySource::Attach { worker, .. } => (worker, &None),
+                    _ => continue,
                 };
                 if Some(*worker) != member || self.jobs.has(&Job::HistorySource(grid, source)) {
                     continue;
@@ -190,7 +196,33 @@ impl Background {
                         .in_bulk(),
                     source: (grid, source),
                 };
-                let restoring = restorer.restore(*version, manifests.clone());
+                let attached = Attached::of(build, &self.shelf);
+                let restoring = match (kind.clone(), attached) {
+                    (
+                        HistorySource::Checkpoint {
+                            version, manifests, ..
+                        },
+                        attached,
+                    ) => restorer
+                        .restore_beside(attached, version, manifests)
+                        .boxed_local(),
+                    (
+                        HistorySource::Attach {
+                            version,
+                            cell,
+                            manifest,
+                            ..
+                        },
+                        Some(attached),
+                    ) => {
+                        let (id, ready) = (build.grid.cells[cell].id, self.attached.clone());
+                        let hand_over = move |cell, base| ready.borrow_mut().push((id, cell, base));
+                        restorer
+                            .attach(attached, (version, manifest, cell), hand_over)
+                            .boxed_local()
+                    }
+                    _ => continue,
+                };
                 let restoring = self.pace.charged(view.id, restoring);
                 self.jobs
                     .start(Job::HistorySource(grid, source), async move {
@@ -202,6 +234,14 @@ impl Background {
                         })
                     });
             }
+        }
+    }
+
+    /// Puts the cells that have been attached in their places.
+    pub fn hand_over_attached(&mut self, cells: &mut Cells) {
+        for (id, cell, base) in self.attached.take() {
+            (self.bases).extend(base.map(|base| ((id, base.version), base)));
+            cells.attach(id, cell);
         }
     }
 
@@ -228,6 +268,7 @@ impl Background {
         let grid = layout.views.get(&view)?.grid_at(version)?;
         let index = grid.cells.iter().position(|it| it.id == cell)?;
         let (program, pages) = cells.snapshot(cell, version, None)?;
+        let snapshot = CellSnapshot::new(cells.idle(cell)?, pages);
         let saver = Saver {
             blobs: self.blobs.clone(),
             pace: self.pace.clone(),
@@ -239,7 +280,7 @@ impl Background {
         };
         (self.bases).retain(|(of, saved_at), _| *of != cell || Some(*saved_at) == base);
         let base = base.and_then(|base| self.bases.get(&(cell, base)));
-        let saving = self.pace.charged(view, saver.save(pages, base.cloned()));
+        let saving = self.pace.charged(view, saver.save(snapshot, base.cloned()));
         self.saving += 1;
         self.jobs.start(Job::Save(cell), async move {
             Finished::Save(cell, version, saving.await)
@@ -252,6 +293,7 @@ impl Background {
         match (&mut self.jobs).await {
             Finished::HistorySource(report) => self.endpoint.report().sources.push(report),
             Finished::Save(cell, version, saved) => {
+                let is_attachable = saved.as_ref().is_ok_and(Base::is_attachable);
                 let outcome = saved.map(|base| {
                     let outcome = (base.address, base.bytes());
                     self.bases.insert((cell, version), base);
@@ -262,7 +304,10 @@ impl Background {
                     Ok((old, bytes)) if old.blob.version < version => {
                         report.unchanged.1.push((cell, bytes));
                     }
-                    outcome => report.saved.push(Saved::new(version, part, outcome)),
+                    outcome => report.saved.push(Saved {
+                        is_attachable,
+                        ..Saved::new(version, part, outcome)
+                    }),
                 }
                 self.saving -= 1;
                 if self.saving > 0 {

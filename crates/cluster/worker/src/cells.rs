@@ -19,7 +19,9 @@ use skewproof_control::{
     CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept, timing,
 };
 use skewproof_hypercube::StoredCell;
-use skewproof_join::{Cell, MovedKeys, Page, Program, Shelf, has_paused_for_bytes, unless_absent};
+use skewproof_join::{
+    Allowance, Cell, MovedKeys, Page, Program, Shelf, has_paused_for_bytes, unless_absent,
+};
 use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, LateRows, Load, Section, Setback, ViewWork, Work,
 };
@@ -29,7 +31,8 @@ use skewproof_slice::contain;
 use tokio::time::Instant;
 
 use crate::assembly::VersionInput;
-use crate::freezing::{Allowance, Limits};
+use crate::attachment::Attachment;
+use crate::freezing::Limits;
 use crate::hosted::{CutInfo, Done, Hosted, Input};
 use crate::limits::{self, Footprint};
 use crate::reads::{CellRead, ReadSlice};
@@ -85,6 +88,7 @@ struct HostedView {
     has_first_cells: bool,
     may_suspend: bool,
     gives_way: bool,
+    may_be_only_copy: bool,
     /// Whether it is critical, or is read by a view that is.
     is_urgent: bool,
     /// Set once it has had a cell here.
@@ -116,23 +120,47 @@ pub struct Slice {
     pub cell: CellId,
     /// Whether it went on with a task that an earlier slice had started.
     pub was_resumed: bool,
+    /// The time of that task's earlier slices.
+    pub task_time: Duration,
     pub done: Option<Done>,
 }
 
 impl Cells {
-    /// Creates and drops cells, so as to hold those that `layout` gives to `worker`.
-    pub fn adopt(&mut self, layout: &Layout, worker: Option<WorkerId>) {
-        let (mut before, mut dependents) = (std::mem::take(&mut self.cells), Vec::new());
-        let dropped = std::mem::take(&mut self.dropped);
-        self.has_critical = layout.has_critical();
-        if std::mem::replace(&mut self.member, worker) != worker {
+    /// Creates and drops cells, so as to hold those that `layout` gives to `worker`. `earlier` must be the
+    /// layout that was adopted last.
+    pub fn adopt(&mut self, earlier: &Layout, layout: &Layout, worker: Option<WorkerId>) {
+        let mut changed = layout.views.changed_since(&earlier.views);
+        let is_new_member = std::mem::replace(&mut self.member, worker) != worker;
+        if is_new_member {
             self.late.clear();
         }
-        self.views.retain(|view, _| layout.views.contains_key(view));
-        for queue in &mut self.ready {
-            queue.retain_views(|view| layout.views.contains_key(&view));
+        if is_new_member || !layout.has_priorities_of(earlier) {
+            changed = Vec::from_iter(BTreeSet::from_iter(
+                self.views.keys().chain(layout.views.keys()).copied(),
+            ));
         }
-        for (&id, deployment) in &layout.views {
+        self.has_critical = layout.has_critical();
+        let (mut before, mut dropped, mut dependents) =
+            (BTreeMap::new(), BTreeMap::new(), Vec::new());
+        for id in &changed {
+            let grids = earlier
+                .views
+                .get(id)
+                .into_iter()
+                .flat_map(|it| it.all_grids());
+            for (_, cell) in grids.flat_map(Grid::copies) {
+                before.extend(self.cells.remove_entry(&cell.id));
+                dropped.extend(self.dropped.remove_entry(&cell.id));
+            }
+            if !layout.views.contains_key(id) {
+                self.views.remove(id);
+                self.ready.iter_mut().for_each(|queue| queue.forget(*id));
+            }
+        }
+        for (id, deployment) in changed
+            .into_iter()
+            .filter_map(|id| Some((id, layout.views.get(&id)?)))
+        {
             let mut own: BTreeMap<_, Vec<&Grid>> = BTreeMap::new();
             for grid in deployment.all_grids() {
                 for (_, cell) in grid.copies().filter(|(_, it)| Some(it.worker) == worker) {
@@ -150,6 +178,7 @@ impl Cells {
             });
             view.may_suspend = layout.may_suspend(deployment);
             view.gives_way = deployment.gives_way();
+            view.may_be_only_copy = deployment.may_be_only_copy();
             view.is_urgent = layout.is_urgent(deployment);
             view.cells = own.keys().copied().collect();
             view.may_set_pace = deployment.all_grids().next().is_some() && !is_kept(id);
@@ -161,12 +190,16 @@ impl Cells {
                 _ => false,
             };
             for (cell, grids) in own {
-                let new = || Hosted::new(Program::new(deployment.view.clone()), grids[0]);
+                let new = || {
+                    let mut hosted = Hosted::new(Program::new(deployment.view.clone()), grids[0]);
+                    hosted.attachment = Attachment::awaited_by(cell, deployment);
+                    hosted
+                };
                 let old = before.remove(&cell).filter(|old| old.view == id);
                 let mut hosted = old.unwrap_or_else(new);
                 hosted.adopt(&grids);
                 hosted.prepare_shedding(cell, &grids);
-                if deployment.view.reads_views() {
+                if deployment.reads_views() {
                     hosted.adopt_derived(cell, &grids, layout.assignment.len() as u32);
                     dependents.push(cell);
                 }
@@ -187,6 +220,16 @@ impl Cells {
         (self.cells.values_mut()).for_each(|it| it.allowance.clone_from(&allowance));
     }
 
+    /// Brings some reported `views` up to date with what repartitions would cost cells that have frozen rows.
+    pub fn report_repartitions(&mut self, views: &mut [ViewWork]) {
+        for hosted in self.cells.values_mut().filter(|it| it.frozen.rows > 0) {
+            hosted.survey();
+            if let Some(work) = views.iter_mut().find(|it| it.view == hosted.view) {
+                work.repartition = work.repartition.max(hosted.newest_repartition());
+            }
+        }
+    }
+
     pub fn has_segments(&self, cell: CellId) -> bool {
         self.cells
             .get(&cell)
@@ -197,9 +240,13 @@ impl Cells {
         (std::mem::take(&mut self.stalled).into_iter()).for_each(|cell| self.wake(cell));
     }
 
-    /// The memory that frozen rows have left, and that new ones will take before any other.
+    /// The memory that frozen rows have left, and that new ones will take before any other. That includes
+    /// the copies that recent versions keep of them, which go sooner if input flows than if it is refused.
     pub fn spare_bytes(&self) -> u64 {
-        self.cells.values().map(|it| it.spare_bytes as u64).sum()
+        let freezing = self.cells.values().filter(|it| it.frozen.segments > 0);
+        let copies: u64 = freezing.clone().map(|it| it.undo_bytes as u64).sum();
+        freezing.map(|it| it.spare_bytes as u64).sum::<u64>()
+            + copies.min(limits::FREEZING_SLACK_BYTES)
     }
 
     pub fn len(&self) -> usize {
@@ -260,9 +307,11 @@ impl Cells {
                 .get(&hosted.view)
                 .cloned()
                 .unwrap_or_default();
-            let definition = &layout.views[&hosted.view].view;
             if !stride.frames(hosted.view)
-                && definition.logged_streams().any(|it| stride.feeds(it.id))
+                && layout.views[&hosted.view]
+                    .logged_streams()
+                    .iter()
+                    .any(|it| stride.feeds(*it))
             {
                 awaited = partitions.clone().collect();
                 awaiting.push(id);
@@ -358,16 +407,25 @@ impl Cells {
             || (self.views.get(&view)).is_none_or(|view| !self.cells_of(view).any(is_behind))
     }
 
-    /// Gives `view`'s cells their deferred rows, whose version must have been received.
-    pub fn receive_deferred(&mut self, view: ViewId, mut rows: DeferredRows) -> anyhow::Result<()> {
-        let Some(view) = self.views.get_mut(&view) else {
-            return Ok(());
-        };
-        for id in &view.cells {
+    /// Gives the cells of `views` their deferred rows, whose version must have been received.
+    pub fn receive_deferred(
+        &mut self,
+        views: &[ViewId],
+        mut rows: DeferredRows,
+    ) -> anyhow::Result<()> {
+        let cells = views
+            .iter()
+            .filter_map(|it| self.views.get(it))
+            .flat_map(|it| &it.cells);
+        rows.sections.sort_by_key(|section| section.cell);
+        for id in BTreeSet::from_iter(cells.copied()).iter().rev() {
             let Some(hosted) = self.cells.get_mut(id) else {
                 continue;
             };
-            let own = rows.sections.extract_if(.., |it| it.cell == *id).collect();
+            let (view, own) = (
+                self.views.entry(hosted.view).or_default(),
+                take_last(&mut rows.sections, *id),
+            );
             let (records, bytes) =
                 hosted.receive_deferred(rows.version, rows.partition, rows.part, own)?;
             view.work.records += records as u64;
@@ -419,6 +477,23 @@ impl Cells {
         }
     }
 
+    /// Gives a new cell the contents that it has been waiting for.
+    pub fn attach(&mut self, cell: CellId, contents: Cell) {
+        if let Some(attachment) = self
+            .cells
+            .get_mut(&cell)
+            .and_then(|it| it.attachment.as_mut())
+        {
+            attachment.cell = Some(contents);
+            self.wake(cell);
+        }
+    }
+
+    /// A cell's contents, unless a task is changing them.
+    pub fn idle(&mut self, cell: CellId) -> Option<&mut Cell> {
+        Some(self.cells.get_mut(&cell)?.idle()?.0)
+    }
+
     /// Has `cell` wait for its turn, if it has work.
     pub fn wake(&mut self, cell: CellId) {
         let Some(hosted) = self
@@ -456,7 +531,7 @@ impl Cells {
             return Ok(None);
         };
         let (running, started, timer) = (hosted.running(), host.now(), Instant::now());
-        let slice = hosted.task_cost.begin_slice(host);
+        let (slice, task_time) = (hosted.task_cost.begin_slice(host), hosted.task_cost.time);
         let may_go_on = || {
             let is_stalled = has_paused_for_bytes();
             self.stalled.extend(is_stalled.then_some(cell));
@@ -495,6 +570,7 @@ impl Cells {
         Ok(Some(Slice {
             cell,
             was_resumed: running.is_some(),
+            task_time,
             done,
         }))
     }
@@ -584,6 +660,13 @@ impl Cells {
         }
     }
 
+    /// Counts rows of other views that were compared for `view`.
+    pub fn note_compared(&mut self, view: ViewId, rows: usize) {
+        if let Some(view) = self.views.get_mut(&view) {
+            view.work.compared_rows += rows as u64;
+        }
+    }
+
     /// A cell's stored inputs, or at least those that have `moved`, if it is at exactly `version`.
     pub fn snapshot(
         &mut self,
@@ -593,6 +676,10 @@ impl Cells {
     ) -> Option<(Arc<Program>, Vec<Page>)> {
         let hosted = self.cells.get_mut(&cell);
         let hosted = hosted.filter(|it| it.applied == version)?;
+        // The export may end before the cell is next idle.
+        if moved.is_some() && hosted.frozen.rows > 0 {
+            hosted.survey();
+        }
         let (view, (cell, _)) = (hosted.view, hosted.idle()?);
         // A build can start from a cell that has its history, but has yet to apply its first readable version.
         if unless_absent(|| cell.end_history()).is_none() {
@@ -708,6 +795,8 @@ impl Cells {
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
                 may_suspend: view.may_suspend,
                 gives_way: view.gives_way,
+                may_be_only_copy: view.may_be_only_copy,
+                is_freezing: self.cells_of(view).any(|it| self.is_slowed_by_freezing(it)),
             }
         };
         let footprints = Vec::from_iter(work.iter().map(footprint));
@@ -734,6 +823,17 @@ impl Cells {
         }
         self.drop_view(view, setback);
         self.work(now)
+    }
+
+    /// Whether a cell is freezing rows, or has a backlog while a table or a view that it reads is.
+    fn is_slowed_by_freezing(&self, cell: &Hosted) -> bool {
+        let freezes = |it: &Hosted| it.frozen.rows > 0 && it.allowance.is_some();
+        let has_freezing_source = || {
+            let sources = cell.program.view().sources();
+            let mut views = sources.iter().filter_map(|id| self.views.get(id));
+            views.any(|view| self.cells_of(view).any(freezes))
+        };
+        freezes(cell) || (cell.next_version().is_some() && has_freezing_source())
     }
 
     /// The samples of stored rows that are due. A view's first cells are still being filled, so
@@ -802,13 +902,11 @@ impl Cells {
             let work = ViewWork {
                 version,
                 waited,
-                awaits_rows: self.cells_of(view).any(|it| {
-                    it.applied == version
-                        && it.awaits_rows()
-                        && it
-                            .next_version()
-                            .is_some_and(|next| !self.late.contains_key(&next))
-                }),
+                awaited: (self
+                    .cells_of(view)
+                    .filter(|it| it.applied == version && it.awaits_rows()))
+                .filter_map(Hosted::next_version)
+                .find(|next| !self.late.contains_key(next)),
                 ..view.work
             };
             (*id, work)
@@ -839,6 +937,8 @@ impl Cells {
                 let passing = passing + hosted.spare_bytes + hosted.frozen.unsaved_bytes;
                 *total += bytes.saturating_sub(passing) as u64;
                 work.limited_bytes = work.limited_bytes.max(*total);
+                work.freezable_bytes +=
+                    hosted.freezable_bytes as u64 * u64::from(hosted.from < Version::MAX);
             }
         }
         work.into_values().collect()

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
 use skewproof_control::{CellId, GridId, Layout, ViewId, timing};
-use skewproof_derive::{Derivation, Page, Response};
+use skewproof_derive::{Derivation, Page, Response, Surveys};
 use skewproof_hypercube::Spans;
 use skewproof_join::Program;
 use skewproof_net::{Caller, ChangesCall, Endpoint, Host, Reply, Setback, Work};
@@ -34,6 +34,7 @@ pub struct Changes {
     dependents: BTreeMap<ViewId, Dependent>,
     /// The dependents that have questions or a task: the ordinary ones, and the urgent ones.
     queues: [FairQueue; 2],
+    surveys: Surveys,
 }
 
 /// The work that this worker does for one view that reads others.
@@ -45,6 +46,8 @@ struct Dependent {
     compiled: BTreeMap<GridId, (Rc<Derivation>, Option<Spans>)>,
     task: Option<Task>,
     is_urgent: bool,
+    /// That of the layout which it has adopted.
+    epoch: u64,
     /// The view's `emptied_at`. When that changes, the view gets a new start here.
     emptied_at: u64,
     /// Why its questions are no longer answered.
@@ -62,9 +65,10 @@ struct Task {
 
 impl Changes {
     /// Adds a question. If there are too many, the oldest is dropped, and its router asks again.
-    pub fn add(&mut self, caller: Caller, call: ChangesCall) {
+    pub fn add(&mut self, layout: &Layout, caller: Caller, call: ChangesCall) {
         let (view, dependent) = (call.dependent, self.dependents.entry(call.dependent));
         let dependent = dependent.or_default();
+        dependent.adopt(layout, view);
         if dependent.waiting.len() == MAX_WAITING_CALLS {
             dependent.waiting.pop_front();
         }
@@ -74,17 +78,9 @@ impl Changes {
 
     /// Cancels the work for views that have gone or have lost their cells, and forgets old grids.
     pub fn adopt(&mut self, layout: &Layout) {
-        for view in layout.dependents() {
-            let dependent = self.dependents.entry(view.view.id).or_default();
-            if std::mem::replace(&mut dependent.emptied_at, view.emptied_at) != view.emptied_at {
-                (dependent.task, dependent.given_up) = (None, None);
-            }
-            dependent.is_urgent = layout.is_urgent(view);
-            let sources = view.view.sources();
-            let sources = sources.iter().filter_map(|id| layout.views.get(id));
-            let grids = sources.flat_map(|source| &source.grids);
-            (dependent.compiled).retain(|grid, _| grids.clone().any(|it| it.id == *grid));
-        }
+        self.dependents
+            .iter_mut()
+            .for_each(|(view, it)| it.adopt(layout, *view));
         // A question may come before the layout that has its dependent.
         self.dependents
             .retain(|view, it| layout.views.contains_key(view) || !it.waiting.is_empty());
@@ -110,10 +106,12 @@ impl Changes {
         })
     }
 
-    /// Whether a question for `cell` is due, and is not waiting for its dependent's task.
-    pub fn has_due_for(&self, cell: CellId, cells: &Cells) -> bool {
-        let idle =
-            (self.dependents.values()).filter(|it| it.task.is_none() && it.given_up.is_none());
+    /// Whether a question for `cell` is due, and is not waiting for its dependent's task. With
+    /// `only_urgent`, that dependent must be urgent.
+    pub fn has_due_for(&self, cell: CellId, only_urgent: bool, cells: &Cells) -> bool {
+        let queued = (self.queues[usize::from(only_urgent)..].iter()).flat_map(FairQueue::iter);
+        let idle = (queued.filter_map(|view| self.dependents.get(&view)))
+            .filter(|it| it.task.is_none() && it.given_up.is_none());
         let mut calls = idle.flat_map(|it| &it.waiting);
         calls.any(|(_, call)| call.cell == cell && cells.can_answer(cell, call.version))
     }
@@ -124,6 +122,7 @@ impl Changes {
             dependent.waiting.retain(|(caller, _)| is_wanted(caller));
             dependent.task.take_if(|task| !is_wanted(&task.caller));
         }
+        self.surveys.sweep();
     }
 
     /// The dependents whose questions are no longer answered.
@@ -151,7 +150,7 @@ impl Changes {
         };
         let dependent = self.dependents.entry(view).or_default();
         let (started, timer) = (endpoint.host().now(), Instant::now());
-        if contain(|| dependent.advance(layout, cells, endpoint)).is_none() {
+        if contain(|| dependent.advance(layout, cells, &mut self.surveys, endpoint)).is_none() {
             dependent.give_up(Setback::Panic);
         }
         cells.note_reading(view, timer.elapsed());
@@ -176,6 +175,20 @@ impl Changes {
 }
 
 impl Dependent {
+    fn adopt(&mut self, layout: &Layout, view: ViewId) {
+        let is_new = std::mem::replace(&mut self.epoch, layout.epoch) != layout.epoch;
+        let Some(view) = is_new.then(|| layout.views.get(&view)).flatten() else {
+            return;
+        };
+        if std::mem::replace(&mut self.emptied_at, view.emptied_at) != view.emptied_at {
+            (self.task, self.given_up) = (None, None);
+        }
+        self.is_urgent = layout.is_urgent(view);
+        let sources = view.sources().iter().filter_map(|id| layout.views.get(id));
+        let grids = sources.flat_map(|source| &source.grids);
+        (self.compiled).retain(|grid, _| grids.clone().any(|it| it.id == *grid));
+    }
+
     fn has_work(&self) -> bool {
         self.task.is_some() || !self.waiting.is_empty()
     }
@@ -198,15 +211,22 @@ impl Dependent {
     }
 
     /// Runs one slice of the task, or of a new one for the oldest question that is due.
-    fn advance(&mut self, layout: &Layout, cells: &mut Cells, endpoint: &Endpoint) {
+    fn advance(
+        &mut self,
+        layout: &Layout,
+        cells: &mut Cells,
+        surveys: &mut Surveys,
+        endpoint: &Endpoint,
+    ) {
         let host = endpoint.host();
         if self.task.is_none()
             && let Some((caller, call)) =
                 self.first_due(cells).and_then(|at| self.waiting.remove(at))
         {
-            match self.read(layout, cells, &call) {
+            match self.read(layout, cells, surveys, &call, host) {
                 Ok((page, derivation)) => {
                     host.note_work(Work::RowsRead(page.compared));
+                    cells.note_compared(call.dependent, page.compared.max(page.examined));
                     self.task = Some(Task::new(caller, page, derivation));
                 }
                 Err(why) => endpoint.reply(&caller, Reply::Refused(why)),
@@ -225,7 +245,9 @@ impl Dependent {
         &mut self,
         layout: &Layout,
         cells: &mut Cells,
+        surveys: &mut Surveys,
         call: &ChangesCall,
+        host: &dyn Host,
     ) -> Result<(Page, Rc<Derivation>), String> {
         let gone = || format!("a cell does not hold version {}", call.version);
         let cell = cells.readable(call.cell, call.version).ok_or_else(gone)?;
@@ -238,7 +260,16 @@ impl Dependent {
             let spans = derivation.spans(&grid.plan);
             (Rc::new(derivation), spans)
         });
-        let read = || derivation.read_page(cell, spans.as_ref(), &call.request);
+        let ends_at = host.now() + timing::WORKER_TURN;
+        let read = || {
+            derivation.read_page(
+                (cell, (call.grid, call.cell)),
+                spans.as_ref(),
+                &call.request,
+                surveys,
+                &|| host.now() >= ends_at,
+            )
+        };
         let page = skewproof_join::unless_absent(read).ok_or("a segment is being fetched")?;
         Ok((page.map_err(|error| error.message)?, derivation.clone()))
     }

@@ -53,6 +53,11 @@ impl Gate {
             self.calls += 1;
             let is_due =
                 subject(&call).is_some_and(|(cell, version)| cells.can_answer(cell, version));
+            // Hundreds of other dependents' questions may be waiting for a later version of this source.
+            if is_due && matches!(call, Call::Changes(_)) {
+                self.questions.push_back((caller, call));
+                return None;
+            }
             self.early.entry(view).or_default().push((caller, call));
             if is_due {
                 self.review(view, cells);

@@ -23,15 +23,15 @@ use skewproof_control::{
     CellId, CheckpointAttempt, DerivedRows, Grid, GridId, Hold, Version, ViewId, timing,
 };
 use skewproof_hypercube::{Plan, StoredRows};
-use skewproof_join::{Cell, FrozenSize, Program, Shedding};
+use skewproof_join::{Allowance, Cell, Freezer, FrozenSize, Program, Shedding};
 use skewproof_net::{Caller, Load, Part, Section};
 use skewproof_serve::Responder;
 use skewproof_slice::Sliced;
 use skewproof_transfer::{Loader, Loading};
 use tokio::time::Instant;
 
+use crate::attachment::Attachment;
 use crate::derived::DerivedInput;
-use crate::freezing::{Allowance, Freezer, hot_bytes};
 use crate::repartition::Repartition;
 use crate::resync::Resync;
 use crate::sampling::Sampling;
@@ -41,7 +41,15 @@ use crate::task::TaskCost;
 const MIN_SECONDS_A_ROW: f64 = 100e-9;
 /// A cell sheds no more than one of its rows in so many, unless they are few.
 const ROWS_A_SHED_ROW: usize = 4;
+/// So many waste about 25 MB once they are blank.
+const FEW_BLANK_ROWS: usize = 256 << 10;
+/// So many may always be gained or thawed.
 const FEW_SHED_ROWS: usize = 16 << 10;
+/// Nor does it shed and gain more rows than fill half its allowance, at about this size each.
+const ROW_BYTES: usize = 128;
+/// About what it takes to thaw a row, and to pass over one in a block that is read.
+const SECONDS_A_THAWED_ROW: f64 = 1e-6;
+const SECONDS_A_PASSED_ROW: f64 = 100e-9;
 /// Each source has one load in flight to a cell, so only repeats can exceed this.
 const MAX_WAITING_LOADS: usize = 2048;
 
@@ -58,6 +66,8 @@ struct Queued {
     cut: Rc<CutInfo>,
     received_at: Instant,
     sections: Vec<Section>,
+    /// Their size. A long backlog has too many to add up at each review.
+    section_bytes: usize,
     /// The size of the rows that a task has taken from `sections`.
     taken_bytes: usize,
     /// The partitions whose rows a router has deferred and has yet to deliver, each with its next part.
@@ -72,11 +82,7 @@ struct Queued {
 
 impl Queued {
     fn bytes(&self) -> usize {
-        let sections = self.sections.iter();
-        size_of::<Self>()
-            + sections
-                .map(|it| size_of::<Section>() + it.rows.len())
-                .sum::<usize>()
+        size_of::<Self>() + self.section_bytes
     }
 }
 
@@ -114,7 +120,7 @@ type Readers = BTreeMap<u64, (Responder, Instant)>;
 
 pub struct Hosted {
     pub view: ViewId,
-    program: Arc<Program>,
+    pub program: Arc<Program>,
     /// The cell receives the versions after `born` up to `until`, and answers reads for those from
     /// `from` onwards.
     born: Version,
@@ -139,6 +145,8 @@ pub struct Hosted {
     plans: BTreeMap<GridId, Arc<Plan>>,
     /// Whether the build that created the cell is still running.
     takes_history: bool,
+    /// Set until a cell that is attached has taken the place of the empty one.
+    pub attachment: Option<Box<Attachment>>,
     pub derived: DerivedInput,
     /// The resync that has yet to take effect, and the newest grid for which one was started.
     resync: Option<Box<Resync>>,
@@ -154,6 +162,8 @@ pub struct Hosted {
     /// The bytes of that which the newest version needs, and those which frozen rows have left free.
     pub hot_bytes: usize,
     pub spare_bytes: usize,
+    /// Those that it could give up by freezing rows, and still run well.
+    pub freezable_bytes: usize,
     pub frozen: FrozenSize,
     /// `None` if no more of its rows may freeze.
     pub allowance: Option<Allowance>,
@@ -187,6 +197,7 @@ impl Hosted {
             plans: [(first.plan_id, first.plan.clone())].into(),
             repartitions: BTreeMap::new(),
             takes_history: true,
+            attachment: None,
             derived: DerivedInput::default(),
             resync: None,
             resynced_by: 0,
@@ -196,6 +207,7 @@ impl Hosted {
             pins: Vec::new(),
             hot_bytes: 0,
             spare_bytes: 0,
+            freezable_bytes: 0,
             frozen: FrozenSize::default(),
             allowance: None,
             sampling: Sampling::default(),
@@ -282,6 +294,7 @@ impl Hosted {
             cut,
             received_at: now,
             sections: Vec::with_capacity(sections.len()),
+            section_bytes: 0,
             taken_bytes: 0,
             awaited: awaited.into_iter().map(|it| (it, 0)).collect(),
             has_large_statement: false,
@@ -340,6 +353,7 @@ impl Hosted {
         let mut set_aside = (0, 0);
         for section in sections {
             let Some(plan) = section.repartition else {
+                self.queue[place].section_bytes += size_of::<Section>() + section.rows.len();
                 self.queue[place].sections.push(section);
                 continue;
             };
@@ -367,7 +381,10 @@ impl Hosted {
     pub fn has(&self, input: Input) -> bool {
         match input {
             Input::Version => self.has_version(),
-            Input::History => !self.loads.is_empty(),
+            Input::History => {
+                !self.loads.is_empty()
+                    && self.attachment.as_ref().is_none_or(|it| it.cell.is_some())
+            }
         }
     }
 
@@ -437,10 +454,7 @@ impl Hosted {
                 assert!(cut.version > self.applied, "a version is applied once");
                 self.applied = cut.version;
                 self.queue.pop_front();
-                let shedding = (self.repartitions.values_mut()).find_map(|it| it.shedding.as_mut());
-                if let Some((shedding, contents)) = shedding.zip(self.contents.as_mut()) {
-                    contents.cell.survey(shedding);
-                }
+                self.survey();
             }
             Done::Load {
                 loading: Loading::Unfinished,
@@ -449,6 +463,14 @@ impl Hosted {
             Done::Load { .. } => drop(self.loads.pop_front()),
         }
         Ok(Some(done))
+    }
+
+    /// Looks for more of the rows that the next repartition sheds.
+    pub fn survey(&mut self) {
+        let shedding = (self.repartitions.values_mut()).find_map(|it| it.shedding.as_mut());
+        if let Some((shedding, contents)) = shedding.zip(self.contents.as_mut()) {
+            contents.cell.survey(shedding);
+        }
     }
 
     fn start_version(&mut self) -> anyhow::Result<Option<Task>> {
@@ -463,7 +485,12 @@ impl Hosted {
         };
         let (from, is_urgent, cut) = (self.from, self.is_urgent, next.cut.clone());
         let mut sections = std::mem::take(&mut next.sections);
+        next.section_bytes = 0;
         next.taken_bytes = sections.iter().map(|it| it.rows.len()).sum();
+        if let Some(attachment) = &mut self.attachment {
+            assert!(version < from, "a cell is attached before it answers");
+            attachment.hold_back(&mut sections);
+        }
         sections.sort_by_key(|section| section.alias);
         let gained = Vec::from_iter(std::mem::take(&mut next.gained).into_values());
         if let Some(resync) = &mut self.resync {
@@ -490,6 +517,9 @@ impl Hosted {
     fn start_load(&mut self) -> Option<Task> {
         let (caller, load) = self.loads.front()?.clone();
         let mut contents = self.contents.take()?;
+        if let Some(attachment) = self.attachment.take() {
+            attachment.take_over(&mut contents.cell, &mut contents.history);
+        }
         let allowance = self.allowance.clone();
         Some(Sliced::new(move || {
             let Contents {
@@ -560,12 +590,14 @@ impl Hosted {
             self.size = (cell.state_bytes(), cell.stored_rows());
             self.undo_bytes = cell.undo_bytes();
             self.pins = cell.pins().collect();
-            (self.hot_bytes, self.frozen) = (hot_bytes(cell), cell.frozen_size());
+            (self.hot_bytes, self.frozen) = (cell.hot_bytes(), cell.frozen_size());
+            self.freezable_bytes = (self.allowance.as_ref()).map_or(0, |_| cell.freezable_bytes());
             self.spare_bytes = cell.spare_bytes() * usize::from(self.frozen.segments > 0);
             self.sampling.take_from(cell);
         }
         let passing = self.netting_bytes() + self.task_cost.bytes();
-        (self.size.0 + passing, self.size.1)
+        let held_back = self.attachment.as_ref().map_or(0, |it| it.bytes);
+        (self.size.0 + passing + held_back, self.size.1)
     }
 
     /// What a resync holds for a while. Like a migration's second copy, it counts against no limit.
@@ -611,11 +643,18 @@ impl Hosted {
         let (plan, repartition) = self.repartitions.last_key_value()?;
         let (rows, time) = self.inserted;
         let each = (time.as_secs_f64() / rows.max(1) as f64).max(MIN_SECONDS_A_ROW);
-        let shed = (repartition.shedding.as_ref()).map_or(0, Shedding::rows_found);
+        let (shed, (thawed, passed)) = (repartition.shedding.as_ref())
+            .map_or((0, (0, 0)), |it| (it.rows_found(), it.frozen_rows()));
+        let moved = repartition.rows + shed + thawed;
+        let allowance = self.allowance.as_ref().filter(|_| self.frozen.rows > 0);
+        let room = allowance.map_or(usize::MAX, |it| it.bytes / 2 / ROW_BYTES);
         // Blank rows may never be freed, so a cell that would lose much of itself is better rebuilt.
-        let time = match shed > FEW_SHED_ROWS.max(self.size.1 / ROWS_A_SHED_ROW) {
+        let is_too_much = shed > FEW_BLANK_ROWS.max(self.size.1 / ROWS_A_SHED_ROW)
+            || repartition.rows + thawed > FEW_SHED_ROWS.max(room);
+        let reading = thawed as f64 * SECONDS_A_THAWED_ROW + passed as f64 * SECONDS_A_PASSED_ROW;
+        let time = match is_too_much {
             true => Duration::MAX,
-            false => Duration::from_secs_f64(each * (repartition.rows + shed) as f64),
+            false => Duration::from_secs_f64(each * moved as f64 + reading),
         };
         Some((*plan, time))
     }

@@ -15,6 +15,7 @@
 //! `hosted.rs`, which applies them to one cell.
 
 mod assembly;
+mod attachment;
 mod background;
 mod cells;
 mod changes;
@@ -64,6 +65,8 @@ const MAX_EARLY_FRAMES: usize = 4096;
 /// A worker with this many cells, of which none works, reviews them only once in this many ticks.
 const MANY_CELLS: usize = 128;
 const QUIET_TICKS_A_REVIEW: u64 = 4;
+/// A critical view's cell waits for ordinary readers for one part in this many of its last task's time.
+const CRITICAL_REST_DIVISOR: u32 = 8;
 /// Ends a turn even if the clock stands still.
 const MAX_TASKS_IN_A_TURN: usize = 256;
 
@@ -99,6 +102,7 @@ pub async fn run(
     };
     let mut ticks = interval(timing::HEARTBEAT_INTERVAL);
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let shelf = worker.background.shelf();
     let mut watching = std::pin::pin!(worker.background.keep_watch());
     loop {
         let has_work = Kind::ALL.into_iter().any(|kind| worker.is_ready(kind));
@@ -106,7 +110,11 @@ pub async fn run(
         tokio::select! {
             biased;
             never = &mut watching => match never {},
-            () = worker.background.run() => {}
+            // A build may end with this report, so it cannot wait for a tick to learn that it is too large.
+            () = worker.background.run() => {
+                (worker.cells).report_repartitions(&mut worker.endpoint.report().views);
+            }
+            () = shelf.arrival() => worker.wake_stalled(),
             _ = ticks.tick() => ticked = true,
             () = tokio::task::yield_now(), if has_work => {}
             incoming = worker.endpoint.receive(&mut inbox), if !has_work => worker.handle(incoming),
@@ -159,11 +167,17 @@ struct Worker {
     /// The loads that have come in this turn. They may be for cells of a layout that came with them.
     loads: Vec<(Caller, Load)>,
     /// The deferred rows whose frames had not been received when they were last looked at.
-    deferred: Vec<(Caller, ViewId, Vec<DeferredRows>)>,
+    deferred: Vec<(Caller, Vec<ViewId>, Vec<DeferredRows>)>,
     /// The cells that start no task for now, and until when. No read is answered during a task, so
     /// a cell that is never idle would otherwise answer none.
-    resting: BTreeMap<CellId, Instant>,
+    resting: BTreeMap<CellId, Rest>,
     background: Background,
+}
+
+/// Until when a cell waits for its urgent readers, and for the others. Critical work puts off the second.
+struct Rest {
+    for_urgent: Instant,
+    for_others: Instant,
 }
 
 impl Worker {
@@ -173,11 +187,18 @@ impl Worker {
 
     fn is_ready(&self, kind: Kind) -> bool {
         match kind {
-            Kind::Read => self.reads.has_due(&self.cells),
+            Kind::CriticalRead => self.reads.has_due(true, &self.cells),
+            Kind::Read => self.reads.has_due(false, &self.cells),
             Kind::CriticalChanges => self.changes.has_due(true, &self.cells),
             Kind::Changes => self.changes.has_due(false, &self.cells),
             _ => self.cells.has_work(kind),
         }
+    }
+
+    /// Lets the work that found a segment's bytes absent try again.
+    fn wake_stalled(&mut self) {
+        self.reads.wake_stalled();
+        self.cells.wake_stalled();
     }
 
     fn tell(&self, node: &str, notice: Notice) {
@@ -231,8 +252,8 @@ impl Worker {
             }
             Incoming::Call(caller, Call::Late(rows)) => self.late.push((caller, rows)),
             Incoming::Call(caller, Call::Load(load)) => self.loads.push((caller, load)),
-            Incoming::Call(caller, Call::Deferred(view, rows)) => {
-                self.deferred.push((caller, view, rows))
+            Incoming::Call(caller, Call::Deferred(views, rows)) => {
+                self.deferred.push((caller, views, rows))
             }
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
@@ -244,8 +265,10 @@ impl Worker {
                 version,
                 reader,
                 requests,
-            } => self.reads.add(caller, version, reader, requests),
-            Call::Changes(call) => self.changes.add(caller, call),
+            } => self
+                .reads
+                .add(caller, version, reader, requests, &self.cells),
+            Call::Changes(call) => self.changes.add(&self.layout, caller, call),
             _ => {}
         }
     }
@@ -286,7 +309,7 @@ impl Worker {
         for frame in self.senders.adopt(&layout) {
             self.assembly.add(frame, Instant::now());
         }
-        self.cells.adopt(&layout, self.member);
+        self.cells.adopt(&self.layout, &layout, self.member);
         (self.cells).share_memory(self.limits, self.background.shelf());
         self.changes.adopt(&layout);
         self.background.stop_cancelled_saves(&self.layout, &layout);
@@ -334,19 +357,23 @@ impl Worker {
         let is_due = |(_, _, all): &mut (_, _, Vec<DeferredRows>)| {
             all.iter().all(|it| it.version <= received)
         };
-        for (caller, view, all) in self.deferred.extract_if(.., is_due) {
+        for (caller, views, all) in self.deferred.extract_if(.., is_due) {
             if !self.senders.is_router(&caller.address) {
                 let refusal = Reply::Refused("no layout here names the sender".into());
                 self.endpoint.reply(&caller, refusal);
                 continue;
             }
-            if !all.iter().all(|rows| self.cells.has_room_for(view, rows)) {
+            if !all.iter().all(|rows| {
+                views
+                    .iter()
+                    .all(|view| self.cells.has_room_for(*view, rows))
+            }) {
                 let refusal = Reply::Refused("the view has earlier versions to apply".into());
                 self.endpoint.reply(&caller, refusal);
                 continue;
             }
             for rows in all {
-                self.cells.receive_deferred(view, rows)?;
+                self.cells.receive_deferred(&views, rows)?;
             }
             self.endpoint.reply(&caller, Reply::Loaded);
         }
@@ -357,6 +384,7 @@ impl Worker {
             }
         }
         self.derived_frames.truncate(MAX_EARLY_FRAMES);
+        self.background.hand_over_attached(&mut self.cells);
         for (caller, load) in std::mem::take(&mut self.loads) {
             match self.cells.has(load.cell) && self.senders.is_source(&caller.address, &self.layout)
             {
@@ -380,7 +408,11 @@ impl Worker {
             };
             self.endpoint.report().busy = true;
             match kind {
-                Kind::Read => self.reads.advance(&mut self.cells, &self.endpoint),
+                Kind::CriticalRead | Kind::Read => (self.reads).advance(
+                    kind == Kind::CriticalRead,
+                    &mut self.cells,
+                    &self.endpoint,
+                ),
                 Kind::CriticalChanges | Kind::Changes => {
                     let is_urgent = kind == Kind::CriticalChanges;
                     (self.changes).advance(is_urgent, &self.layout, &mut self.cells, &self.endpoint)
@@ -389,12 +421,16 @@ impl Worker {
             }
             let before = std::mem::replace(&mut now, self.endpoint.host().now());
             self.schedule.charge(kind, now - before);
+            if kind.is_critical() {
+                (self.resting.values_mut()).for_each(|rest| rest.for_others += now - before);
+            }
             self.end_rests(now);
             self.open_gate(false);
             // Replies leave only between turns, so history does not prolong one for long.
             let length = match kind {
                 Kind::CriticalVersion
                 | Kind::CriticalChanges
+                | Kind::CriticalRead
                 | Kind::Version
                 | Kind::Changes
                 | Kind::Read => {
@@ -422,8 +458,16 @@ impl Worker {
         };
         self.quiet_ticks = 0;
         if slice.was_resumed && slice.done.is_some() {
-            let until = self.endpoint.host().now() + timing::WORKER_TURN;
-            self.resting.insert(slice.cell, until);
+            let now = self.endpoint.host().now();
+            let for_others = match kind {
+                Kind::CriticalVersion => slice.task_time / CRITICAL_REST_DIVISOR,
+                _ => timing::WORKER_TURN,
+            };
+            let rest = Rest {
+                for_urgent: now + timing::WORKER_TURN,
+                for_others: now + for_others,
+            };
+            self.resting.insert(slice.cell, rest);
         }
         if let Some((view, _)) = self
             .cells
@@ -453,6 +497,8 @@ impl Worker {
 
     /// Takes the snapshots that are due at the version that `cell` has just applied.
     fn after_version(&mut self, cell: CellId, cut: &CutInfo) {
+        let age_us = || (self.endpoint.host().wall_micros()).saturating_sub(cut.time_micros);
+        tracing::trace!(target: "stages", version = cut.version, age_us = age_us(), "applied");
         if let Some((view, _)) = self.cells.applied_by(cell) {
             (self.background).start_exports(&self.layout, &mut self.cells, view);
         }
@@ -473,10 +519,11 @@ impl Worker {
 
     /// Wakes the cells that have rested for long enough, or that no read is waiting for.
     fn end_rests(&mut self, now: Instant) {
-        self.resting.retain(|cell, until| {
-            let goes_on = now < *until
-                && (self.reads.has_due_for(*cell, &self.cells)
-                    || self.changes.has_due_for(*cell, &self.cells));
+        self.resting.retain(|cell, rest| {
+            let only_urgent = now >= rest.for_others;
+            let goes_on = now < rest.for_urgent
+                && (self.reads.has_due_for(*cell, only_urgent, &self.cells)
+                    || self.changes.has_due_for(*cell, only_urgent, &self.cells));
             if !goes_on {
                 self.cells.wake(*cell);
             }
@@ -542,8 +589,7 @@ impl Worker {
         let since_tick = now - std::mem::replace(&mut self.ticked_at, now);
         (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
         self.reads.drop_unwanted();
-        self.reads.wake_stalled();
-        self.cells.wake_stalled();
+        self.wake_stalled();
         (self.deferred).retain(|(caller, ..)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
         (self.late).retain(|(caller, _)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
         self.gate.review_all(&self.cells);
@@ -579,6 +625,11 @@ impl Worker {
         } else {
             self.limits.memory
         };
+        let is_cramped = limit
+            .or(self.limits.hot)
+            .is_some_and(|it| held >= it - it / 8);
+        let is_store_failing = || self.layout.views.values().any(|it| it.may_be_only_copy());
+        (self.background.shelf()).set_cramped(is_cramped && !is_store_failing());
         let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
         let mut report = self.endpoint.report();
         report.too_old = too_old;

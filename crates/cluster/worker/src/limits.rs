@@ -17,6 +17,8 @@ const MIN_BACKLOG_BYTES: u64 = 4 << 20;
 /// The most that the rows of large statements may take while they wait, for all views together, or half
 /// of the worker's memory limit if that is less. A view that does not fit gets them by a replay instead.
 const MAX_STATEMENT_BYTES: u64 = 2 << 30;
+/// Neither bound applies to a view that may have no other copy, until this much is waiting in all.
+const MAX_WAITING_FOR_ONLY_COPIES: u64 = 4 << 30;
 /// Views are suspended only if those that can be hold at least one part in this many of the limit.
 /// Otherwise hundreds of small ones would go, and it would not help.
 const WORTH_SUSPENDING_DIVISOR: u64 = 10;
@@ -25,7 +27,7 @@ const SPARED_DIVISOR: u64 = 4;
 /// A worker may pass its limit by this much while it waits to sample the cells that it is about to drop.
 const SAMPLING_SLACK_BYTES: u64 = 32 << 20;
 /// And by this much while its cells may yet freeze their way back under.
-const FREEZING_SLACK_BYTES: u64 = 256 << 20;
+pub const FREEZING_SLACK_BYTES: u64 = skewproof_net::ViewWork::FREEZING_SLACK_BYTES;
 /// Old versions may take this much, and twice what the newest takes. That is enough for any one of them.
 const HELD_BASE_BYTES: u64 = 64 << 20;
 
@@ -42,19 +44,38 @@ pub struct Footprint {
     pub may_suspend: bool,
     /// Whether it is suspended before any view that does not.
     pub gives_way: bool,
+    /// Whether it might be lost with its cells. Its input is refused while it lags.
+    pub may_be_only_copy: bool,
+    /// Whether it has frozen rows, and may freeze more.
+    pub is_freezing: bool,
 }
 
 /// The view whose cells must be dropped now, if any.
 pub fn setback(views: &[Footprint], limit: Option<u64>) -> Option<(ViewId, Setback)> {
-    let bound = limit.map_or(u64::MAX, |limit| limit / 4);
-    let backlog: u64 = views.iter().map(|it| it.backlog_bytes).sum();
+    // Such a view is far larger than the limit, and a bulk load outruns it until its input is refused.
+    let is_freezing = views
+        .iter()
+        .any(|it| it.is_freezing && it.backlog_bytes > 0);
+    let bound = limit
+        .filter(|_| !is_freezing)
+        .map_or(u64::MAX, |limit| limit / 4);
+    let waiting: u64 = views
+        .iter()
+        .map(|it| it.backlog_bytes + it.statement_bytes)
+        .sum();
+    let unspared = || {
+        views
+            .iter()
+            .filter(|it| !it.may_be_only_copy || waiting > MAX_WAITING_FOR_ONLY_COPIES)
+    };
+    let backlog: u64 = unspared().map(|it| it.backlog_bytes).sum();
     if backlog > bound.clamp(MIN_BACKLOG_BYTES, MAX_BACKLOG_BYTES) {
-        let longest = views.iter().max_by_key(|it| it.backlog_bytes)?;
+        let longest = unspared().max_by_key(|it| it.backlog_bytes)?;
         return Some((longest.view, Setback::Backlog(longest.backlog_bytes)));
     }
-    let statements: u64 = views.iter().map(|it| it.statement_bytes).sum();
+    let statements: u64 = unspared().map(|it| it.statement_bytes).sum();
     if statements > MAX_STATEMENT_BYTES.min(limit.map_or(u64::MAX, |limit| limit / 2)) {
-        let largest = views.iter().max_by_key(|it| it.statement_bytes)?;
+        let largest = unspared().max_by_key(|it| it.statement_bytes)?;
         return Some((largest.view, Setback::Backlog(largest.statement_bytes)));
     }
     let limit = limit.filter(|limit| state_bytes(views) >= *limit)?;
@@ -128,7 +149,9 @@ mod tests {
             backlog_bytes: 0,
             statement_bytes: 0,
             may_suspend: view > 0,
+            may_be_only_copy: false,
             gives_way: false,
+            is_freezing: false,
         };
         let views = Vec::from_iter((0..).zip(sizes).map(footprint));
         setback(&views, Some(100)).map(|(view, _)| view)
@@ -144,7 +167,9 @@ mod tests {
                 leaving_bytes,
                 backlog_bytes: 0,
                 may_suspend: false,
+                may_be_only_copy: false,
                 gives_way: false,
+                is_freezing: false,
             };
             has_room_for_history(&[footprint], Some(100))
         };

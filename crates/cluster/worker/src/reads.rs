@@ -7,6 +7,8 @@
 //! had several, get only a quarter of the time while others are due. Within each of the two classes,
 //! readers take turns, and so do the one-off reads of one reader. A subscription's requests are
 //! answered one at a time and in the order in which they came, which its protocol relies on.
+//!
+//! Those to a critical view are *urgent*, and have a share of the worker's time to themselves.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
@@ -22,16 +24,24 @@ const MAX_WAITING_READS: usize = 4096;
 const MAX_RUNNING_LONG_READS: usize = 8;
 /// Short reads get this many times the time of long ones, while both kinds are due.
 const SHORT_READS_WEIGHT: u32 = 3;
+/// A request stays urgent for this much work, so that a costly subscription cannot crowd out other views.
+const URGENT_FOR: Duration = Duration::from_millis(100);
 
 #[derive(Default)]
 pub struct Reads {
     /// Oldest first.
     waiting: VecDeque<Read>,
+    /// Among the ordinary reads, and among the urgent ones.
+    turns: [Turns; 2],
+    slices: u64,
+}
+
+#[derive(Default)]
+struct Turns {
     /// The reader that last had a slice, for short reads and for long ones.
     last_readers: [u64; 2],
     /// How much more time short reads may have before a long one gets a slice.
     short_credit: Duration,
-    slices: u64,
 }
 
 struct Read {
@@ -39,6 +49,8 @@ struct Read {
     version: Version,
     reader: u64,
     is_standing: bool,
+    /// Whether its view is critical, or is read by one that is.
+    has_urgent_view: bool,
     begun: Option<Box<CellRead>>,
     requests: std::vec::IntoIter<(CellId, Request)>,
     responses: Vec<Response>,
@@ -79,7 +91,9 @@ impl Reads {
         version: Version,
         reader: u64,
         requests: Vec<(CellId, Request)>,
+        cells: &Cells,
     ) {
+        let view = (requests.first()).and_then(|(cell, _)| cells.applied_by(*cell));
         if self.waiting.len() == MAX_WAITING_READS {
             self.waiting.pop_front();
         }
@@ -88,6 +102,7 @@ impl Reads {
             version,
             reader,
             is_standing: requests.iter().any(|(_, request)| request.is_standing()),
+            has_urgent_view: view.is_some_and(|(view, _)| cells.is_urgent(view)),
             begun: None,
             requests: requests.into_iter(),
             responses: Vec::new(),
@@ -115,17 +130,21 @@ impl Reads {
             .filter(|(_, read)| !read.is_stalled && read.is_due(cells))
     }
 
-    pub fn has_due(&self, cells: &Cells) -> bool {
-        self.due(cells).next().is_some()
+    /// Whether an urgent read is due, or else an ordinary one.
+    pub fn has_due(&self, is_urgent: bool, cells: &Cells) -> bool {
+        let is_such = |read: &Read| read.is_urgent() == is_urgent;
+        (self.waiting.iter()).any(|read| is_such(read) && read.is_due(cells))
+            && self.due(cells).any(|(_, read)| is_such(read))
     }
 
     pub fn short_and_due(&self, cells: &Cells) -> usize {
         self.due(cells).filter(|(_, read)| !read.is_long()).count()
     }
 
-    /// Whether a read that involves `cell` is due.
-    pub fn has_due_for(&self, cell: CellId, cells: &Cells) -> bool {
-        (self.due(cells)).any(|(_, read)| read.cells().any(|its| its == cell))
+    /// Whether a read that involves `cell` is due, which with `only_urgent` must be urgent.
+    pub fn has_due_for(&self, cell: CellId, only_urgent: bool, cells: &Cells) -> bool {
+        let mut due = (self.due(cells)).filter(|(_, read)| !only_urgent || read.is_urgent());
+        due.any(|(_, read)| read.cells().any(|its| its == cell))
     }
 
     pub fn wake_stalled(&mut self) {
@@ -136,11 +155,12 @@ impl Reads {
         self.waiting.retain(Read::is_wanted);
     }
 
-    /// Gives a slice to the read whose turn it is, and replies if that ends the read.
-    pub fn advance(&mut self, cells: &mut Cells, endpoint: &Endpoint) {
+    /// Gives a slice to the urgent or the ordinary read whose turn it is, and replies if that ends the read.
+    pub fn advance(&mut self, is_urgent: bool, cells: &mut Cells, endpoint: &Endpoint) {
         let turn = |(_, read): &(usize, &Read)| {
-            let last_reader = self.last_readers[usize::from(read.is_long())];
-            let must_wait = read.is_long() != self.short_credit.is_zero();
+            let turns = &self.turns[usize::from(is_urgent)];
+            let last_reader = turns.last_readers[usize::from(read.is_long())];
+            let must_wait = read.is_long() != turns.short_credit.is_zero();
             let distance = read.reader.wrapping_sub(last_reader.wrapping_add(1));
             // A short read is finished before the next is begun.
             (
@@ -149,12 +169,16 @@ impl Reads {
                 read.last_slice * u64::from(read.is_long()),
             )
         };
-        let Some((place, _)) = self.due(cells).min_by_key(turn) else {
+        let due = (self.due(cells)).filter(|(_, read)| read.is_urgent() == is_urgent);
+        let Some((place, _)) = due.min_by_key(turn) else {
             return;
         };
-        let read = &mut self.waiting[place];
+        let (read, turns) = (
+            &mut self.waiting[place],
+            &mut self.turns[usize::from(is_urgent)],
+        );
         let (was_long, started) = (read.is_long(), endpoint.host().now());
-        self.last_readers[usize::from(was_long)] = read.reader;
+        turns.last_readers[usize::from(was_long)] = read.reader;
         if !read.is_wanted() {
             self.waiting.remove(place);
             return;
@@ -163,9 +187,9 @@ impl Reads {
         let time = endpoint.host().now() - started;
         self.slices += 1;
         (read.spent, read.last_slice) = (read.spent + time, self.slices);
-        self.short_credit = match was_long {
+        turns.short_credit = match was_long {
             true => time * SHORT_READS_WEIGHT,
-            false => self.short_credit.saturating_sub(time),
+            false => turns.short_credit.saturating_sub(time),
         };
         if let Some(reply) = reply {
             endpoint.reply(&read.caller, reply);
@@ -183,6 +207,10 @@ impl Read {
 
     fn is_due(&self, cells: &Cells) -> bool {
         (self.cells().next()).is_none_or(|cell| cells.can_answer(cell, self.version))
+    }
+
+    fn is_urgent(&self) -> bool {
+        self.has_urgent_view && self.is_standing && self.spent < URGENT_FOR
     }
 
     fn is_long(&self) -> bool {

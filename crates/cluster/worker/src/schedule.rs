@@ -7,7 +7,8 @@
 //!
 //! **Invariant:** over any long period, kinds that are always ready get time in proportion to their
 //! weights, whatever the lengths of their tasks. A kind that has nothing to do saves nothing up.
-//! The same holds for the views within one kind, which have equal weights.
+//! The same holds for the views within one kind, which have equal weights. Against critical work, the
+//! ordinary kinds together weigh no more than [`ORDINARY_WEIGHT`], however many of them are ready.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -16,6 +17,8 @@ use skewproof_control::{CellId, ViewId, timing};
 
 use crate::hosted::Input;
 
+const ORDINARY_WEIGHT: u32 = 2;
+
 /// The kinds of work, most urgent first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
@@ -23,6 +26,8 @@ pub enum Kind {
     CriticalVersion,
     CriticalChanges,
     CriticalRecovery,
+    /// Answering the subscriptions to such a view.
+    CriticalRead,
     /// Applying a version.
     Version,
     /// Working out a cell's changes, for which the views that read it wait.
@@ -35,10 +40,11 @@ pub enum Kind {
 }
 
 impl Kind {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::CriticalVersion,
         Self::CriticalChanges,
         Self::CriticalRecovery,
+        Self::CriticalRead,
         Self::Version,
         Self::Changes,
         Self::Recovery,
@@ -49,9 +55,14 @@ impl Kind {
     fn weight(self) -> u32 {
         match self {
             Self::CriticalVersion | Self::CriticalChanges | Self::CriticalRecovery => 6,
-            Self::Version | Self::Changes | Self::Recovery => 2,
+            Self::CriticalRead => 3,
+            Self::Version | Self::Changes | Self::Recovery => ORDINARY_WEIGHT,
             Self::Read | Self::Migration => 1,
         }
+    }
+
+    pub fn is_critical(self) -> bool {
+        self.weight() > ORDINARY_WEIGHT
     }
 
     /// What a cell works on in a slice of this kind, which must not be one of reads or of changes.
@@ -67,6 +78,8 @@ impl Kind {
 pub struct Schedule {
     /// What each kind has been charged beyond the least charged of the ready ones.
     charges: [Duration; Kind::ALL.len()],
+    /// The sum of the weights of the ordinary kinds that are ready.
+    ordinary_weights: u32,
 }
 
 impl Schedule {
@@ -74,6 +87,8 @@ impl Schedule {
     pub fn next(&mut self, is_ready: impl Fn(Kind) -> bool) -> Option<Kind> {
         let ready = Kind::ALL.map(|kind| is_ready(kind).then_some(kind));
         let mut ready = ready.into_iter().flatten();
+        let ordinary = ready.clone().filter(|kind| !kind.is_critical());
+        self.ordinary_weights = ordinary.map(Kind::weight).sum();
         let least = (ready.clone().map(|kind| self.charges[kind as usize])).min();
         // When nothing is ready, no kind has been kept waiting, and so none owes anything.
         self.charges = (self.charges).map(|it| it.saturating_sub(least.unwrap_or(Duration::MAX)));
@@ -81,6 +96,10 @@ impl Schedule {
     }
 
     pub fn charge(&mut self, kind: Kind, time: Duration) {
+        let time = match kind.is_critical() {
+            true => time * ORDINARY_WEIGHT / self.ordinary_weights.max(ORDINARY_WEIGHT),
+            false => time,
+        };
         self.charges[kind as usize] += time / kind.weight();
     }
 }
@@ -139,6 +158,10 @@ impl FairQueue {
         self.order.is_empty()
     }
 
+    pub fn forget(&mut self, view: ViewId) {
+        self.charges.remove(&view);
+    }
+
     pub fn retain_views(&mut self, exists: impl Fn(ViewId) -> bool) {
         self.charges.retain(|view, _| exists(*view));
     }
@@ -150,15 +173,18 @@ mod tests {
 
     #[test]
     fn kinds_that_are_always_ready_share_time_by_weight_however_long_their_tasks_are() {
-        let lengths = [3, 9, 5, 1, 4, 7, 300, 2].map(Duration::from_millis);
-        let (mut schedule, mut spent) = (Schedule::default(), [Duration::ZERO; 8]);
-        while spent.iter().sum::<Duration>() < Duration::from_secs(260) {
+        let lengths = [3, 9, 5, 6, 1, 4, 7, 300, 2].map(Duration::from_millis);
+        let (mut schedule, mut spent) = (Schedule::default(), [Duration::ZERO; 9]);
+        while spent.iter().sum::<Duration>() < Duration::from_secs(920) {
             let kind = schedule.next(|_| true).expect("all are ready");
             schedule.charge(kind, lengths[kind as usize]);
             spent[kind as usize] += lengths[kind as usize];
         }
         let seconds = spent.map(|time| time.as_secs_f64().round());
-        assert_eq!(seconds, [60.0, 60.0, 60.0, 20.0, 20.0, 20.0, 10.0, 10.0]);
+        assert_eq!(
+            seconds,
+            [240.0, 240.0, 240.0, 120.0, 20.0, 20.0, 20.0, 10.0, 10.0]
+        );
     }
 
     #[test]

@@ -13,7 +13,7 @@ use skewproof_query::Argument;
 use crate::Derivation;
 
 /// An entry that has to be looked at.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy)]
 pub(crate) struct Candidate {
     pub id: u32,
     /// Whether it can be passed over if its root row shows no relevant change. Of two candidates
@@ -25,19 +25,26 @@ pub(crate) struct Candidate {
 pub(crate) struct Relevance {
     /// The extremes that are needed, or `None` if counts matter, and with them every change.
     extremes: Option<Vec<Measure>>,
+    /// The numbers of those among the aggregates.
+    pub aggregates: Option<Vec<usize>>,
 }
 
 impl Relevance {
     pub fn new(derivation: &Derivation, reading: Reading<'_>) -> Self {
         let aggregates = derivation.source.aggregates.iter().enumerate();
         // A count of distinct values depends only on which entries exist.
-        let extremes = aggregates
-            .filter(|(at, it)| {
-                derivation.needed[*at] && !matches!(it.argument, Argument::Distinct(_))
-            })
-            .map(|(at, _)| reading.aggregate_measure(at).filter(Measure::is_exact));
+        let needed = aggregates.filter(|(at, it)| {
+            derivation.needed[*at] && !matches!(it.argument, Argument::Distinct(_))
+        });
+        let needed = Vec::from_iter(needed.map(|(at, _)| at));
+        let extremes = needed
+            .iter()
+            .map(|at| reading.aggregate_measure(*at).filter(Measure::is_exact));
+        let extremes: Option<Vec<_>> =
+            Option::from_iter(extremes).filter(|_| !derivation.needs_count);
         Self {
-            extremes: Option::from_iter(extremes).filter(|_| !derivation.needs_count),
+            aggregates: extremes.as_ref().map(|_| needed),
+            extremes,
         }
     }
 
@@ -71,7 +78,7 @@ impl Relevance {
         key.has_changed_since(earlier) && !is_harmless
     }
 
-    /// The candidates between two versions, in no order and with repeats.
+    /// The candidates between two versions, ascending and once each.
     pub fn candidates(&self, old: Reading<'_>, new: Reading<'_>) -> Vec<Candidate> {
         let by_root = |id| Candidate {
             id,
@@ -95,6 +102,8 @@ impl Relevance {
             new.ids_under(side, &rows, &mut add);
             new.frozen_ids_under(side, &rows, |_, _| true, add);
         }
+        candidates.sort_unstable_by_key(|it| u64::from(it.id) << 1 | u64::from(it.only_by_root));
+        candidates.dedup_by_key(|it| it.id);
         candidates
     }
 }

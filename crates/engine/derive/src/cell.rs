@@ -1,38 +1,35 @@
 //! Reads one page of the entries that differ between two versions of a source's cell.
 //!
-//! No expression is evaluated here, so no definition can make a page slow to read.
+//! No expression is evaluated here, so no definition can make a page slow to read. Old versions can, so a
+//! page also ends when its time is up.
 
 use skewproof_aggregate::Failure;
 use skewproof_hypercube::{Plan, Spans};
-use skewproof_join::{Cell, Reading, RootRows, STRIDE};
+use skewproof_join::{Cell, Reading, STRIDE};
 use skewproof_query::{Expr, OnError, SqlError, Value};
 
-use crate::candidates::{Candidate, Relevance};
-use crate::interest::Interest;
-use crate::page::{Difference, Entry};
-use crate::{Derivation, Page, Request, Side};
+use crate::candidates::Relevance;
+use crate::page::{Difference, Entry, RESPONSE_BYTES};
+use crate::plain::{Plain, PlainRows};
+use crate::protocol::part_bytes;
+use crate::survey::{Sides, Subject, Survey, Surveyor};
+use crate::{Derivation, Page, Request, Side, Surveys};
 
-/// A page ends after this many candidates, or earlier once it has compared [`PAGE_ENTRIES`] entries.
+/// A page ends once it has had to examine this many chunks, or has compared about [`PAGE_ENTRIES`] entries.
 /// That takes a worker a few milliseconds.
-const PAGE_CANDIDATES: usize = 64 << 10;
+const PAGE_CHUNKS: usize = 8;
 const PAGE_ENTRIES: usize = 8 << 10;
-/// Every page finds all the candidates again. So the millions of a large statement get longer pages, of
-/// about one in this many of them, or their cost would grow with their square.
-const MAX_PAGES: usize = 64;
-const LONGEST_PAGE: usize = 256 << 10;
 
 /// A page that is being worked out.
 struct Pass<'a> {
     derivation: &'a Derivation,
     request: &'a Request,
-    old: Option<Reading<'a>>,
-    new: Option<Reading<'a>>,
-    /// The later of the two, which has a root row for every candidate.
-    latest: Reading<'a>,
-    relevance: Relevance,
-    interest: Interest<'a>,
-    /// `None` if no group needs merging.
-    spans: Option<&'a Spans>,
+    sides: Sides<'a>,
+    /// Whether some entry has frozen or thawed between the two versions.
+    has_moves: bool,
+    plain: Option<Plain>,
+    /// The size of the page's parts, if it is plain.
+    part_bytes: usize,
     page: Page,
 }
 
@@ -54,12 +51,15 @@ impl Derivation {
     }
 
     /// Reads the page that `request` asks for from a cell of the source, given the
-    /// [spans](Self::spans) of its plan.
+    /// [spans](Self::spans) of its plan. Within `surveys`, `name` must always mean this cell and this plan.
+    /// The page ends soon after it `is_late`, but always gets somewhere.
     pub fn read_page(
         &self,
-        cell: &Cell,
+        (cell, name): (&Cell, (u64, u64)),
         spans: Option<&Spans>,
         request: &Request,
+        surveys: &mut Surveys,
+        is_late: &dyn Fn() -> bool,
     ) -> Result<Page, SqlError> {
         let gone = || SqlError::new("40001", "a cell no longer holds the version");
         let read = |side: Side| cell.at(side.version).ok_or_else(gone);
@@ -69,19 +69,36 @@ impl Derivation {
             .zip(new)
             .is_none_or(|(old, new)| old.version() <= new.version());
         let latest = new.or(old).filter(|_| is_ordered).ok_or_else(gone)?;
+        let sides = Sides { old, new, latest };
+        let has_moves =
+            (old.zip(new)).is_some_and(|(old, new)| new.moved_ids(old).next().is_some());
         let mut pass = Pass {
             derivation: self,
             request,
-            old,
-            new,
-            latest,
-            interest: Interest::new(&self.tests, latest),
-            relevance: Relevance::new(self, latest),
-            spans,
+            sides,
+            has_moves,
+            plain: Plain::new(self, latest).filter(|_| !has_moves),
+            part_bytes: 0,
             page: Page::new(request.on_error),
         };
+        pass.page.plain = pass.plain.as_ref().map(|_| PlainRows::default());
+        let surveyor = Surveyor {
+            derivation: self,
+            sides,
+            relevance: Relevance::new(self, latest),
+            spans,
+            slices: &request.slices,
+            is_late,
+        };
+        let subject = Subject {
+            cell: name,
+            versions: [request.old, request.new].map(|side| Some(side?.version)),
+            relevant: old.and(new).and(surveyor.relevance.aggregates.clone()),
+        };
+        let mut survey = surveys.take(&subject);
         pass.compare_failed_records();
-        pass.page.next_id = pass.run();
+        pass.page.next_id = pass.run(&mut survey, &surveyor);
+        surveys.keep(subject, survey);
         Ok(pass.page)
     }
 }
@@ -98,125 +115,101 @@ impl Pass<'_> {
             reading?.failed_records()?.view_failure.clone()
         };
         let (old, new) = (
-            failure(request.old, self.old),
-            failure(request.new, self.new),
+            failure(request.old, self.sides.old),
+            failure(request.new, self.sides.new),
         );
         self.page.failures = (old, new);
     }
 
     /// Works through the page, and returns where the next one starts.
-    fn run(&mut self) -> Option<u32> {
-        let (candidates, beyond, most_entries) = self.candidates();
-        let has_moves =
-            (self.old.zip(self.new)).is_some_and(|(old, new)| new.moved_ids(old).next().is_some());
-        for stride in candidates.chunks(STRIDE) {
-            let wanted = self.wanted(stride, has_moves);
-            let ids = Vec::from_iter(wanted.iter().map(|(id, _)| *id));
-            let (old, new) = (self.read(self.old, &ids), self.read(self.new, &ids));
-            for (((id, slice), old), new) in wanted.into_iter().zip(old).zip(new) {
-                if self.page.compared >= most_entries {
-                    return Some(id);
-                }
-                self.page.compared += 1;
-                // An entry that has frozen or thawed is compared under its new id.
-                let old = match (old, &new) {
-                    (Some((key, _)), None) if has_moves && self.find(self.new, &key).is_some() => {
-                        continue;
-                    }
-                    (None, Some((key, _))) if has_moves => self.find(self.old, key),
-                    (old, _) => old,
-                };
-                if old != new {
-                    self.page.differences.push(Difference {
-                        id,
-                        slice,
-                        old,
-                        new,
-                    });
-                }
-            }
-        }
-        beyond
-    }
-
-    /// This page's candidates, ascending and once each, the first id after them, and how many entries
-    /// the page may compare.
-    fn candidates(&self) -> (Vec<Candidate>, Option<u32>, usize) {
-        let first = self.request.first_id;
-        let mut candidates = match self.old.zip(self.new) {
-            Some((old, new)) => self.relevance.candidates(old, new),
-            None => {
-                let only_by_root = false;
-                let ids = self
-                    .latest
-                    .stretches()
-                    .flat_map(|it| it.start.max(first)..it.end);
-                let ids = ids.take(PAGE_CANDIDATES + 1);
-                ids.map(|id| Candidate { id, only_by_root }).collect()
-            }
-        };
-        let most_entries = (candidates.len() / MAX_PAGES).clamp(PAGE_ENTRIES, LONGEST_PAGE);
-        let most = PAGE_CANDIDATES.max(most_entries);
-        candidates.retain(|candidate| candidate.id >= first);
-        let beyond = (candidates.len() > most).then(|| {
-            let (_, beyond, _) = candidates.select_nth_unstable(most);
-            beyond.id.max(first + 1)
-        });
-        candidates.retain(|candidate| beyond.is_none_or(|beyond| candidate.id < beyond));
-        candidates.sort_unstable();
-        candidates.dedup_by_key(|candidate| candidate.id);
-        (candidates, beyond, most_entries)
-    }
-
-    /// Those candidates that the request is for and that may have changed, judged by their root
-    /// rows alone.
-    fn wanted(&self, candidates: &[Candidate], has_moves: bool) -> Vec<Wanted> {
-        let ids = Vec::from_iter(candidates.iter().map(|candidate| candidate.id));
-        let mut wanted = Vec::new();
-        self.latest.with_root_rows(&ids, |latest| {
-            let slices = self.slices(latest);
-            let mut keep = |old: Option<&RootRows<'_>>| {
-                for (at, (candidate, &slice)) in candidates.iter().zip(&slices).enumerate() {
-                    let is_asked = slice.map_or(self.request.wants_whole, |slice| {
-                        self.request.slices.has(slice)
-                    });
-                    let before = || old.filter(|old| at < old.ids.len())?.row(at);
-                    let rows = || [before(), latest.row(at)];
-                    if is_asked
-                        && (candidate.id >= skewproof_join::FIRST_FROZEN_ID
-                            || self.interest.covers(rows, slice.is_none() && !has_moves))
-                        && (!candidate.only_by_root
-                            || self.relevance.matters(0, before(), latest.row(at)))
-                    {
-                        wanted.push((candidate.id, slice));
-                    }
-                }
+    fn run(&mut self, survey: &mut Survey, surveyor: &Surveyor<'_>) -> Option<u32> {
+        let (request, mut first, mut examined) = (self.request, self.request.first_id, 0);
+        while examined < PAGE_CHUNKS && !self.is_full() {
+            let (chunk, is_new) = survey.chunk_at(first, surveyor);
+            examined += usize::from(is_new);
+            self.page.examined += chunk.ids.len() * usize::from(is_new);
+            let found = self
+                .derivation
+                .interest
+                .among(chunk, self.sides, self.has_moves);
+            let found = found
+                .into_iter()
+                .map(|at| (chunk.ids[at as usize], chunk.slices[at as usize]));
+            let is_asked = |(id, slice): &Wanted| {
+                *id >= first && slice.map_or(request.wants_whole, |it| request.slices.has(it))
             };
-            match self.old.filter(|_| self.new.is_some()) {
-                Some(old) => {
-                    let earlier = &ids[..ids.partition_point(|id| *id < old.ids())];
-                    old.with_root_rows(earlier, |old| keep(Some(old)));
+            for stride in Vec::from_iter(found.filter(is_asked)).chunks(STRIDE) {
+                if self.is_full() || (self.page.compared > 0 && (surveyor.is_late)()) {
+                    return Some(stride[0].0);
+                } else if let Some(next) = self.compare(stride) {
+                    return Some(next);
                 }
-                None => keep(None),
             }
-        });
-        wanted
+            first = chunk.end?;
+            if (surveyor.is_late)() {
+                break;
+            }
+        }
+        Some(first)
     }
 
-    /// The slice of each row's group, or `None` for a whole group.
-    fn slices(&self, rows: &RootRows<'_>) -> Vec<Option<u32>> {
-        let Some(spans) = self.spans else {
-            return vec![None; rows.ids.len()];
-        };
-        let mut keys = vec![Vec::new(); self.derivation.source.group_keys];
-        for (key, fingerprints) in keys.iter_mut().enumerate() {
-            rows.fingerprints(key, fingerprints);
+    fn is_full(&self) -> bool {
+        self.page.compared >= PAGE_ENTRIES
+    }
+
+    /// Adds the differences of at most a stride of entries. Returns the first for which there is no room.
+    fn compare(&mut self, wanted: &[Wanted]) -> Option<u32> {
+        self.page.compared += wanted.len();
+        let is_plain = |(_, slice): &&Wanted| slice.is_none() && self.plain.is_some();
+        let (whole, others): (Vec<Wanted>, Vec<Wanted>) = wanted.iter().partition(is_plain);
+        let (mut differences, mut next) = (self.differences(others), None);
+        if let Some((plain, rows)) = self.plain.as_ref().zip(self.page.plain.as_mut()) {
+            let has_no_room = |it: &&Difference| {
+                let entry = it.new.as_ref().or(it.old.as_ref());
+                let bytes = entry.map_or(0, |(key, partial)| part_bytes(key, Some(partial)));
+                self.part_bytes += bytes;
+                self.part_bytes - bytes >= RESPONSE_BYTES
+            };
+            next = differences.iter().find(has_no_room).map(|it| it.id);
+            let ids = whole.iter().map(|(id, _)| *id);
+            let ids = Vec::from_iter(ids.filter(|id| next.is_none_or(|next| *id < next)));
+            let done = plain.compare(self.derivation, self.sides, &ids, (rows, RESPONSE_BYTES));
+            next = ids.get(done).copied().or(next);
+            differences.retain(|it| next.is_none_or(|next| it.id < next));
         }
-        let slice = |at: usize| {
-            (self.derivation.merges_every_group() || spans.of(|key| keys[key][at]) > 1)
-                .then(|| (self.request.slices).of_group(keys.iter().map(|key| key[at])))
+        self.page.differences.append(&mut differences);
+        next
+    }
+
+    fn differences(&self, wanted: Vec<Wanted>) -> Vec<Difference> {
+        let (ids, sides) = (Vec::from_iter(wanted.iter().map(|(id, _)| *id)), self.sides);
+        let entries = self
+            .read(sides.old, &ids)
+            .into_iter()
+            .zip(self.read(sides.new, &ids));
+        let difference = |((id, slice), (old, new)): (Wanted, (Option<Entry>, Option<Entry>))| {
+            // An entry that has frozen or thawed is compared under its new id.
+            let old = match (old, &new) {
+                (Some((key, _)), None)
+                    if self.has_moves && self.find(sides.new, &key).is_some() =>
+                {
+                    return None;
+                }
+                (None, Some((key, _))) if self.has_moves => self.find(sides.old, key),
+                (old, _) => old,
+            };
+            (old != new).then_some(Difference {
+                id,
+                slice,
+                old,
+                new,
+            })
         };
-        (0..rows.ids.len()).map(slice).collect()
+        wanted
+            .into_iter()
+            .zip(entries)
+            .filter_map(difference)
+            .collect()
     }
 
     fn find(&self, reading: Option<Reading<'_>>, key: &[Value]) -> Option<Entry> {

@@ -32,6 +32,13 @@ impl<'a> Changes<'a> {
         }
     }
 
+    /// Each row, with its weight.
+    #[cfg(test)]
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (Row, Weight)> {
+        let row = |at: usize| self.columns.iter().map(|it| it[at].clone()).collect();
+        (self.weights.iter().enumerate()).map(move |(at, weight)| (row(at), *weight))
+    }
+
     /// The size of the texts among the values.
     pub(crate) fn text_bytes(&self) -> usize {
         self.text_bytes
@@ -76,6 +83,19 @@ impl<'a> Changes<'a> {
             values.push(row[column].clone());
         }
         self.weights.push(weight);
+    }
+
+    /// Adds a row, given how to compute each of the source's columns. After an error it is of no use.
+    pub(crate) fn push_computed(
+        &mut self,
+        value_of: impl Fn(usize) -> Result<Value, SqlError>,
+        weight: Weight,
+    ) -> Result<(), SqlError> {
+        for (values, &column) in self.columns.iter_mut().zip(&self.derivation.columns) {
+            values.push(value_of(column)?);
+        }
+        self.weights.push(weight);
+        Ok(())
     }
 
     /// The inputs of each of the dependent's aliases of the source, leaving out empty ones. It fails
@@ -129,7 +149,7 @@ pub(crate) fn text_bytes(value: &Value) -> usize {
 
 /// Whether no expression can tell two values apart. Equal values may still print differently, as
 /// 1.0 and 1.00 do. A wrong `false` only costs a retraction that is cancelled later.
-fn is_identical(left: &Value, right: &Value) -> bool {
+pub(crate) fn is_identical(left: &Value, right: &Value) -> bool {
     match (left, right) {
         (Value::Double(left), Value::Double(right)) => left.to_bits() == right.to_bits(),
         (Value::Decimal { scale, .. }, Value::Decimal { scale: other, .. }) => {

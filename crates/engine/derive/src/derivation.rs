@@ -30,12 +30,14 @@ pub struct Derivation {
     pub(crate) columns: Vec<usize>,
     /// Whether each of the source's aggregates is needed.
     pub(crate) needed: Vec<bool>,
+    /// The keys and aggregates, numbered as in the outputs, from which those columns and HAVING follow.
+    pub(crate) inputs: Vec<usize>,
     /// Whether it matters how many combinations a group has, and not only that it has some.
     pub(crate) needs_count: bool,
     /// How far a row of an ordered source sees before it, and after it.
     pub(crate) reach: Option<[crate::reach::Reach; 2]>,
     /// What a row must pass for the dependent to want it. See `interest.rs`.
-    pub(crate) tests: Vec<skewproof_query::ColumnTest>,
+    pub(crate) interest: crate::interest::Interest,
     is_cheap: bool,
 }
 
@@ -78,13 +80,19 @@ impl Derivation {
         let needed =
             (0..source.aggregates.len()).map(|at| used.contains(&(source.group_keys + at)));
         let needed = Vec::from_iter(needed);
+        let read = columns
+            .iter()
+            .map(|at| &source.outputs[*at])
+            .chain(&source.having);
+        let inputs = BTreeSet::from_iter(read.flat_map(Expr::columns));
         let counts_copies =
             |it: &Aggregate| it.argument == Argument::Star || it.function.reads_values();
         let mut aggregates = source.aggregates.iter().zip(&needed);
         Self {
             needs_count: matches!(source.shape, Shape::Bag | Shape::Ranked(_) | Shape::Ordered)
                 || aggregates.any(|(it, needed)| *needed && counts_copies(it)),
-            tests: crate::interest::tests_of(&source, &needed, &dependent),
+            interest: crate::interest::Interest::new(&source, &needed, &dependent),
+            inputs: Vec::from_iter(inputs),
             needed,
             reach: source
                 .ordering

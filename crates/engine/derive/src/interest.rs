@@ -4,11 +4,14 @@
 //! about a hundred times as much as testing one value of its root row. An entry is passed over only
 //! if nothing about it can fail, since a source's errors reach the dependent whatever its filter.
 
-use skewproof_join::{FactorRow, Measure, Program, Reading};
+use skewproof_join::{Program, STRIDE};
 use skewproof_query::{ColumnTest, Expr, Shape, View};
+use skewproof_sieve::{Key, Sieve, key_of};
+
+use crate::survey::{Chunk, Sides};
 
 /// Tests of the source's keys and aggregates, which are numbered as in its outputs.
-pub(crate) fn tests_of(source: &View, needed: &[bool], dependent: &Program) -> Vec<ColumnTest> {
+fn tests_of(source: &View, needed: &[bool], dependent: &Program) -> Vec<ColumnTest> {
     let view = dependent.view();
     let inputs = Vec::from_iter(crate::derivation::inputs_from(source, dependent));
     let can_fail = source
@@ -36,44 +39,78 @@ pub(crate) fn tests_of(source: &View, needed: &[bool], dependent: &Program) -> V
     tests.filter_map(stored).collect()
 }
 
-/// Those tests that a cell can make on a root row, each with whether it is of a key.
-pub(crate) struct Interest<'a>(Vec<(&'a ColumnTest, Measure, bool)>);
+/// What a root row must pass for the dependent to want its entry.
+pub(crate) struct Interest {
+    of_keys: Sieve,
+    /// If it also tests aggregates, all its tests. They hold only for a row that is all of its group.
+    of_groups: Option<Sieve>,
+}
 
-impl<'a> Interest<'a> {
-    pub fn new(tests: &'a [ColumnTest], reading: Reading<'_>) -> Self {
-        let keys = reading.view().group_keys;
-        let measured = tests.iter().filter_map(|test| {
-            let measure = match test.column.checked_sub(keys) {
-                None => reading.key_measure(test.column),
-                Some(aggregate) => reading.aggregate_measure(aggregate),
-            };
-            Some((
-                test,
-                measure.filter(|it| it.factor == 0 && it.is_exact())?,
-                test.column < keys,
+impl Interest {
+    pub fn new(source: &View, needed: &[bool], dependent: &Program) -> Self {
+        let tests = tests_of(source, needed, dependent);
+        let is_of_key = |test: &ColumnTest| test.column < source.group_keys;
+        Self {
+            of_keys: Sieve::new(tests.iter().filter(|it| is_of_key(it)).cloned()),
+            of_groups: (!tests.iter().all(is_of_key)).then(|| Sieve::new(tests)),
+        }
+    }
+
+    /// The ascending positions of a chunk's entries that may matter. An entry that `has_moves` may have
+    /// had its earlier row under another id.
+    pub fn among(&self, chunk: &Chunk, sides: Sides<'_>, has_moves: bool) -> Vec<u32> {
+        let (hot, all) = (chunk.hot() as u32, chunk.ids.len() as u32);
+        let can_fail = (0..sides.latest.factors()).any(|it| sides.latest.max_count(it).is_none());
+        let Chunk {
+            ids,
+            index,
+            parts,
+            slices,
+            ..
+        } = chunk;
+        let through = |sieve| {
+            let keys_of =
+                |column, _| (!can_fail).then(|| keys_of(sides, &ids[..hot as usize], column))?;
+            Some(Vec::from_iter(
+                index.rows(sieve, keys_of)?.into_iter().map(|row| row / 2),
             ))
-        });
-        let cannot_fail = (0..reading.factors()).all(|it| reading.max_count(it).is_some());
-        Self(measured.filter(|_| cannot_fail).collect())
-    }
-
-    /// Whether an entry may matter, given its root row before and after. Its aggregates say so only
-    /// if those rows are all that there is of its group.
-    pub fn covers<'r>(
-        &self,
-        rows: impl FnOnce() -> [Option<FactorRow<'r>>; 2],
-        are_all: bool,
-    ) -> bool {
-        let passes = |row: FactorRow<'_>| {
-            (self.0.iter()).all(|(test, measure, is_key)| {
-                !(*is_key || are_all) || test.accepts(&row.value(measure))
-            })
         };
-        self.0.is_empty()
-            || rows()
-                .into_iter()
-                .flatten()
-                .filter(|row| !row.is_empty())
-                .any(passes)
+        let by_keys = through(&self.of_keys);
+        let mut found = match self
+            .of_groups
+            .as_ref()
+            .filter(|_| !has_moves)
+            .and_then(through)
+        {
+            Some(mut found) => {
+                let of_keys = by_keys.as_ref().unwrap_or(parts).iter();
+                found.extend(of_keys.filter(|at| **at < hot && slices[**at as usize].is_some()));
+                found.sort();
+                found
+            }
+            None => by_keys.unwrap_or_else(|| (0..hot).collect()),
+        };
+        found.dedup();
+        found.extend(hot..all);
+        found
     }
+}
+
+/// For each of these hot entries, the keys of a column in its earlier root row and in its later one.
+fn keys_of(sides: Sides<'_>, ids: &[u32], column: usize) -> Option<Vec<Key>> {
+    let measure = match column.checked_sub(sides.latest.view().group_keys) {
+        None => sides.latest.key_measure(column),
+        Some(aggregate) => sides.latest.aggregate_measure(aggregate),
+    };
+    let measure = measure.filter(|it| it.factor == 0 && it.is_exact())?;
+    let mut keys = Vec::with_capacity(2 * ids.len());
+    for ids in ids.chunks(STRIDE) {
+        sides.with_root_rows(ids, |latest, earlier| {
+            let rows = (0..ids.len()).flat_map(|at| [earlier.row(at), latest.row(at)]);
+            let values =
+                rows.map(|row| row.filter(|it| !it.is_empty()).map(|it| it.value(&measure)));
+            keys.extend(values.map(|value| key_of(&value.unwrap_or_default())));
+        });
+    }
+    keys.into_iter().collect()
 }

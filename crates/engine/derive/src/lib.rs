@@ -33,11 +33,16 @@ mod large_group;
 mod merger;
 mod ordered_group;
 mod page;
+mod plain;
 mod protocol;
 mod reach;
+mod sorted_rows;
+mod stretches;
+mod survey;
 
 pub use changes::Changes;
 pub use derivation::Derivation;
 pub use merger::Merger;
 pub use page::Page;
 pub use protocol::{EncodedParts, Part, Request, Response, Side, Slices};
+pub use survey::Surveys;

@@ -1,314 +1,183 @@
-//! One partition of an [ordered](skewproof_query::Ordering) view: its packed rows, in order.
+//! One partition of an [ordered](skewproof_query::Ordering) view, and the changes to its rows of the view.
 //!
-//! While a version is being merged, each row has its number of copies at both versions. The rows that can
-//! [see](Reach) a changed one form some *stretches*. Each stretch is computed at both versions, among just
-//! the rows that it can see, and the difference is the view's change. Distances count only rows that have
-//! not changed, so they are never greater than at either version.
+//! A version's updates are applied from first to last, a [`Run`] of rows at a time. A run grows until it has
+//! all the [stretches](crate::stretches) that its updates disturb. Each run takes the partition from one
+//! state to the next, and gives the difference, so those add up to the version's change.
 //!
-//! So with `lag`, a moving frame or `ASOF JOIN`, a change costs as much as it has neighbours, and the
-//! logarithm of the partition's size. A running total or a rank sees all earlier rows, and reads them.
+//! With `lag`, a moving frame or `ASOF JOIN`, a change therefore costs as much as it has neighbours. A
+//! running total or a rank sees all earlier rows, but starts from the nearest [`Mark`].
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound::{Excluded, Unbounded};
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use skewproof_aggregate::{Failure, Partial};
-use skewproof_execute::window_rows;
+use skewproof_execute::Prefix;
 use skewproof_hypercube::CellIndex;
-use skewproof_query::expr::leading_fields;
-use skewproof_query::{OnError, Ordering, Row, SqlError, Value};
+use skewproof_query::{OnError, SqlError, Value};
 
-use crate::derivation::Contribution;
-use crate::reach::{Gap, Reach};
-use crate::{Changes, Derivation};
+use crate::Changes;
+use crate::sorted_rows::{Run, SortedRows, Update};
+use crate::stretches::{Context, Mark, Short, Stretch, Survey};
 
 /// Each copy of a row is a row of the window, so a row with more copies than this is an error.
 const MAX_COPIES: u32 = 1 << 20;
 
-/// About what a row takes besides its text: its share of the tree, and the text's header.
-const ROW_BYTES: usize = 3 * size_of::<(Name, Copies)>() / 2 + 16;
-
-/// A packed row, and the cell that holds these copies of it.
-type Name = (Arc<str>, CellIndex);
-
-/// At the earlier version, and at the later.
-type Copies = [u32; 2];
+/// There are at least this many rows between two marks.
+const MARK_ROWS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct OrderedGroup {
-    rows: BTreeMap<Name, Copies>,
-    changed: BTreeSet<Name>,
+    rows: SortedRows,
+    /// Those of the version that is being merged. Of two for one row and cell, the later counts.
+    updates: Vec<Update>,
+    /// Ascending. Each is true of `rows`, so a change drops all those after it.
+    marks: Vec<Mark>,
+    mark_bytes: usize,
     /// The least failure of each part that has any, and the least of all at the earlier version.
     failures: BTreeMap<(CellIndex, Value), Failure>,
-    earlier_failure: Option<Failure>,
-    /// How many rows have too many copies, at each version. The group then has only an error.
-    crowded: [usize; 2],
-    text_bytes: usize,
-}
-
-/// What a group's changes are computed with.
-struct Context<'a> {
-    derivation: &'a Derivation,
-    ordering: &'a Ordering,
-    key: &'a [Value],
-    before: &'a Reach,
-    after: &'a Reach,
+    earlier_failure: Option<Box<Failure>>,
+    /// How many rows have too many copies. The group then has only an error.
+    crowded: usize,
 }
 
 impl OrderedGroup {
     pub fn is_empty(&self) -> bool {
-        self.rows.is_empty() && self.failures.is_empty()
+        self.rows.blocks() == 0 && self.failures.is_empty()
     }
 
     pub fn bytes(&self) -> usize {
-        size_of::<Self>() + (self.rows.len() + self.failures.len()) * ROW_BYTES + self.text_bytes
+        let failures = self.failures.len() * 2 * size_of::<Failure>();
+        size_of::<Self>() + self.rows.bytes() + self.mark_bytes + failures
     }
 
     /// How many rows have changed.
     pub fn work(&self) -> usize {
-        self.changed.len().max(1)
+        self.updates.len().max(1)
     }
 
     /// Replaces what a cell holds of a packed row, which is NULL for the rows that could not be computed.
     pub fn replace(&mut self, cell: CellIndex, row: Value, partial: Option<Partial>) {
-        let failure = (partial.as_ref()).and_then(|it| it.failure.as_ref()?.least());
-        match failure {
+        match (partial.as_ref()).and_then(|it| it.failure.as_ref()?.least()) {
             Some(failure) => self.failures.insert((cell, row.clone()), failure.clone()),
+            None if self.failures.is_empty() => None,
             None => self.failures.remove(&(cell, row.clone())),
         };
-        let Value::Text(text) = row else { return };
-        let count = partial.map_or(0, |it| u32::try_from(it.count).unwrap_or(u32::MAX));
-        let copies = self.rows.entry((text.clone(), cell)).or_insert_with(|| {
-            self.text_bytes += text.len();
-            Copies::default()
-        });
-        copies[1] = count;
-        self.changed.insert((text, cell));
+        if let Value::Text(text) = row {
+            let copies = partial.map_or(0, |it| u32::try_from(it.count).unwrap_or(u32::MAX));
+            self.updates.push((text, cell, copies));
+        }
     }
 
     /// Moves on to the later version, and gives `changes` the difference if it is wanted.
     pub fn settle(&mut self, key: &[Value], on_error: OnError, changes: Option<&mut Changes>) {
-        self.count_crowded();
-        let failure = self
-            .failures
-            .values()
-            .min()
-            .filter(|_| on_error == OnError::Fail)
-            .cloned();
-        let earlier = std::mem::replace(&mut self.earlier_failure, failure.clone());
-        if let Some(changes) = changes
-            && let derivation = changes.derivation
-            && let Some((ordering, [before, after])) = derivation
-                .source
-                .ordering
-                .as_deref()
-                .zip(derivation.reach.as_ref())
-        {
-            changes.replace_failure(earlier, failure);
-            self.give_changes(
-                &Context {
-                    derivation,
-                    ordering,
-                    key,
-                    before,
-                    after,
-                },
-                changes,
-            );
+        let failure = (self.failures.values().min()).filter(|_| on_error == OnError::Fail);
+        let earlier = std::mem::replace(&mut self.earlier_failure, failure.cloned().map(Box::new));
+        let mut wanted = changes.and_then(|it| Some((Context::new(it.derivation, key)?, it)));
+        if let Some((_, changes)) = &mut wanted {
+            changes.replace_failure(earlier.map(|it| *it), failure.cloned());
         }
-        self.crowded[0] = self.crowded[1];
-        for name in std::mem::take(&mut self.changed) {
-            match self.rows.get_mut(&name) {
-                Some([earlier, later]) if *later > 0 => *earlier = *later,
-                _ => self.text_bytes -= self.rows.remove(&name).map_or(0, |_| name.0.len()),
+        let mut updates = std::mem::take(&mut self.updates);
+        updates.sort_by(|a, b| (&a.0, a.1).cmp(&(&b.0, b.1)));
+        updates.dedup_by(|later, kept| {
+            let is_same = (&later.0, later.1) == (&kept.0, kept.1);
+            kept.2 = if is_same { later.2 } else { kept.2 };
+            is_same
+        });
+        let mut rest = &updates[..];
+        while let Some((first, ..)) = rest.first() {
+            while let Some(mark) = self.marks.pop_if(|it| *it.peers > **first) {
+                self.mark_bytes -= mark.bytes();
+            }
+            let mut blocks = self.rows.block_of(first);
+            loop {
+                let (run, taken) = self.rows.read(blocks.clone(), rest);
+                let crowded = self.crowded_after(&run);
+                let outcome = wanted.as_mut().map_or(Ok(()), |(context, changes)| {
+                    self.give_changes(&Survey::new(context, &run), crowded, changes)
+                });
+                match outcome {
+                    Err(Short::Before) => blocks.start = blocks.start.saturating_sub(blocks.len()),
+                    Err(Short::After) => {
+                        blocks.end = self.rows.blocks().min(blocks.end + blocks.len());
+                    }
+                    Ok(()) => {
+                        self.rows.write(&run);
+                        (self.crowded, rest) = (crowded, &rest[taken..]);
+                        break;
+                    }
+                }
             }
         }
     }
 
     /// A row's copies are added up over the cells, so that the verdict does not depend on the plan.
-    fn count_crowded(&mut self) {
-        let mut texts = Vec::from_iter(self.changed.iter().map(|name| &name.0));
-        texts.dedup();
-        for text in texts {
-            let parts = self
-                .rows
-                .range((text.clone(), CellIndex::MIN)..=(text.clone(), CellIndex::MAX));
-            let [was, is] = [0, 1].map(|version| {
-                parts
-                    .clone()
-                    .map(|(_, it)| u64::from(it[version]))
-                    .sum::<u64>()
-                    > MAX_COPIES.into()
-            });
-            self.crowded[1] = self.crowded[1] + usize::from(is) - usize::from(was);
+    fn crowded_after(&self, run: &Run) -> usize {
+        let is_crowded = |rows: &[crate::sorted_rows::RunRow], version: usize| {
+            let copies = rows.iter().map(|it| u64::from(it.copies[version]));
+            usize::from(copies.sum::<u64>() > MAX_COPIES.into())
+        };
+        if is_crowded(&run.rows, 0) + is_crowded(&run.rows, 1) == 0 {
+            return self.crowded;
         }
+        let alike = (run.rows).chunk_by(|a, b| run.text_of(a) == run.text_of(b));
+        alike.fold(self.crowded, |all, rows| {
+            all + is_crowded(rows, 1) - is_crowded(rows, 0)
+        })
     }
 
-    fn give_changes(&self, context: &Context, changes: &mut Changes) {
-        let [was, is] = self.crowded.map(|rows| {
+    /// Gives `changes` the difference that a run's updates make, or nothing if the run is too short to tell.
+    fn give_changes(
+        &mut self,
+        survey: &Survey,
+        crowded: usize,
+        changes: &mut Changes,
+    ) -> Result<(), Short> {
+        let is_crowded = [self.crowded > 0, crowded > 0];
+        let stretches = match is_crowded {
+            [false, false] => survey.stretches(&self.marks)?,
+            [true, true] => Vec::new(),
+            _ => vec![survey.everything()?],
+        };
+        let [was, is] = is_crowded.map(|is_crowded| {
             let what = format_args!("a window over more than {MAX_COPIES} equal rows");
-            (rows > 0).then(|| context.failure(&SqlError::unsupported(what)))
+            is_crowded.then(|| survey.context.failure(&SqlError::unsupported(what)))
         });
-        let stretches = match (&was, &is) {
-            (None, None) => self.stretches(context),
-            (Some(_), Some(_)) => Vec::new(),
-            _ => Vec::from_iter(self.rows.keys().next().zip(self.rows.keys().next_back())),
-        };
         changes.replace_failure(was, is);
-        for (first, last) in stretches {
-            let start = context.walk(first, self.rows.range(..first).rev(), context.before, true);
-            let end = context.walk(
-                last,
-                self.rows.range((Excluded(last), Unbounded)),
-                context.after,
-                true,
-            );
-            let [mut old, mut new] = [0, 1].map(|version| match self.crowded[version] {
-                0 => context
-                    .compute(self.rows.range(start..=end), first, last, version)
-                    .into_iter(),
-                _ => Vec::new().into_iter(),
+        for stretch @ Stretch { rows, .. } in &stretches {
+            let [mut old, mut new] = [0, 1].map(|version| match is_crowded[version] {
+                false => survey.compute(stretch, version).into_iter(),
+                true => Vec::new().into_iter(),
             });
-            for (_, copies) in self.rows.range(first..=last) {
-                for copy in 0..copies[0].max(copies[1]).min(MAX_COPIES) {
-                    let old = (copy < copies[0]).then(|| old.next()).flatten();
-                    let new = (copy < copies[1]).then(|| new.next()).flatten();
-                    changes.replace(context.contribution(old), context.contribution(new));
+            for [earlier, later] in survey.run.rows[rows.clone()].iter().map(|it| it.copies) {
+                for copy in 0..earlier.max(later).min(MAX_COPIES) {
+                    let old = (copy < earlier).then(|| old.next()).flatten();
+                    let new = (copy < later).then(|| new.next()).flatten();
+                    let [old, new] = [old, new].map(|it| survey.context.contribution(it));
+                    changes.replace(old, new);
                 }
             }
         }
+        if !stretches.is_empty() && crowded == 0 && survey.context.wants_marks() {
+            self.add_marks(survey);
+        }
+        Ok(())
     }
 
-    /// The first and the last row of each stretch. No row is in two.
-    fn stretches(&self, context: &Context) -> Vec<(&Name, &Name)> {
-        let mut stretches: Vec<(&Name, &Name)> = Vec::new();
-        let mut changed = self.changed.iter().peekable();
-        while let Some(mut name) = changed.next() {
-            let covered = stretches.last().map(|(_, last)| *last);
-            if covered < Some(name) {
-                let earlier = self
-                    .rows
-                    .range(..name)
-                    .rev()
-                    .take_while(|(it, _)| covered <= Some(it));
-                let first = context.walk(name, earlier, context.after, false);
-                stretches.extend((covered != Some(first)).then_some((first, name)));
-            }
-            // Of the changes that a stretch has already, only the last can make it longer.
-            while let Some(later) = changed.next_if(|later| Some(*later) <= covered) {
-                name = later;
-            }
-            let end = context.walk(
-                name,
-                self.rows.range((Excluded(name), Unbounded)),
-                context.before,
-                false,
-            );
-            if let Some((_, last)) = stretches.last_mut() {
-                *last = end.max(last);
+    /// Marks the rest of the partition, all of which the run has since it could be computed.
+    fn add_marks(&mut self, survey: &Survey) {
+        let (run, none) = (survey.run, Prefix::default());
+        let mut start = survey.position(self.marks.last());
+        for end in start + MARK_ROWS..run.rows.len() {
+            if end - start >= MARK_ROWS && survey.peers(end - 1) != survey.peers(end) {
+                let before = self.marks.last().map_or(&none, |it| &it.prefix);
+                let mark = survey.mark(before, start..end);
+                self.mark_bytes += mark.bytes();
+                self.marks.push(mark);
+                start = end;
             }
         }
-        stretches
     }
 }
 
-impl Context<'_> {
-    fn fields(&self, name: &Name) -> Row {
-        let mut row = Vec::with_capacity(self.key.len() + 1);
-        row.extend_from_slice(self.key);
-        row.push(Value::Text(name.0.clone()));
-        (self.ordering.fields.iter())
-            .map(|it| it.eval(&row).unwrap_or_default())
-            .collect()
-    }
-
-    /// Goes from `from` over the `others`, and returns the last that it can see, or else the last that
-    /// can see it. Changed rows are never where it stops, so that a run of them is computed together.
-    fn walk<'r>(
-        &self,
-        from: &'r Name,
-        others: impl Iterator<Item = (&'r Name, &'r Copies)>,
-        reach: &Reach,
-        is_seer: bool,
-    ) -> &'r Name {
-        let fields = |name| {
-            if reach.needs_fields() {
-                self.fields(name)
-            } else {
-                Row::new()
-            }
-        };
-        let peers = |name: &'r Name| leading_fields(&name.0, self.ordering.peer_fields);
-        let (own, mut last, mut group, mut gap) = (fields(from), from, peers(from), Gap::default());
-        for (name, [earlier, later]) in others {
-            if earlier == later && *later > 0 {
-                let other = fields(name);
-                gap.groups += u64::from(std::mem::replace(&mut group, peers(name)) != group);
-                let (seer, seen) = if is_seer {
-                    (&own, &other)
-                } else {
-                    (&other, &own)
-                };
-                if !reach.covers(seer, seen, &gap) {
-                    break;
-                }
-                gap.rows += u64::from(*later);
-                gap.has_marked_row |= reach
-                    .marker
-                    .as_ref()
-                    .is_some_and(|it| it.eval(&other).is_ok_and(|it| it.is_true()));
-            }
-            last = name;
-        }
-        last
-    }
-
-    /// The fields and the calls' results of each copy from `first` to `last`, at one version.
-    fn compute<'r>(
-        &self,
-        seen: impl Iterator<Item = (&'r Name, &'r Copies)>,
-        first: &Name,
-        last: &Name,
-        version: usize,
-    ) -> Vec<Result<Row, SqlError>> {
-        let (mut rows, mut wanted) = (Vec::new(), 0..0);
-        for (name, copies) in seen.filter(|(_, copies)| copies[version] > 0) {
-            rows.extend(std::iter::repeat_n(
-                self.fields(name),
-                copies[version] as usize,
-            ));
-            if name < first {
-                wanted.start = rows.len();
-            }
-            if name <= last {
-                wanted.end = rows.len();
-            }
-        }
-        window_rows(&self.ordering.window, rows, wanted)
-    }
-
-    fn contribution(&self, row: Option<Result<Row, SqlError>>) -> Contribution {
-        let outputs = |row: Row| {
-            self.ordering
-                .outputs
-                .iter()
-                .map(|it| it.eval(&row))
-                .collect()
-        };
-        match row.map(|row| row.and_then(outputs)) {
-            Some(Ok(row)) => Contribution {
-                rows: vec![(row, 1.into())],
-                failure: None,
-            },
-            Some(Err(error)) => Contribution {
-                rows: Vec::new(),
-                failure: Some(self.failure(&error)),
-            },
-            None => Contribution::default(),
-        }
-    }
-
-    fn failure(&self, error: &SqlError) -> Failure {
-        Failure::of_group(&self.derivation.source, self.key, error)
-    }
-}
+#[cfg(test)]
+#[path = "ordered_tests.rs"]
+mod tests;

@@ -8,11 +8,12 @@ use skewproof_aggregate::{Failure, Group, Partial};
 use skewproof_query::{OnError, SqlError, Value};
 
 use crate::derivation::Contribution;
+use crate::plain::PlainRows;
 use crate::protocol::part_bytes;
 use crate::{Changes, Derivation, EncodedParts, Part, Response};
 
 /// An answer ends once it holds about this much. The rest of its page is asked for again.
-const RESPONSE_BYTES: usize = 4 << 20;
+pub(crate) const RESPONSE_BYTES: usize = 4 << 20;
 /// Costly expressions may make megabytes of one row. They are evaluated for one entry, then for two,
 /// and so on up to this many at once.
 const MAX_COSTLY_BATCH: usize = 64;
@@ -35,8 +36,12 @@ pub(crate) struct Difference {
 pub struct Page {
     /// How many entries were compared to find them.
     pub compared: usize,
+    /// How many had their root rows examined for this page, and not for an earlier one.
+    pub examined: usize,
     /// In order of id.
     pub(crate) differences: Vec<Difference>,
+    /// If this is set, it has the whole groups instead, and the answer must cover the whole page.
+    pub(crate) plain: Option<PlainRows>,
     /// The error that fails the whole source, at the earlier version and at the later.
     pub(crate) failures: (Option<Failure>, Option<Failure>),
     pub(crate) next_id: Option<u32>,
@@ -47,7 +52,9 @@ impl Page {
     pub(crate) fn new(on_error: OnError) -> Self {
         Self {
             compared: 0,
+            examined: 0,
             differences: Vec::new(),
+            plain: None,
             failures: (None, None),
             next_id: None,
             on_error,
@@ -73,6 +80,9 @@ impl Page {
         };
         let mut changes = Changes::new(derivation);
         changes.replace_failure(self.failures.0, self.failures.1);
+        let may_end_early = self.plain.is_none();
+        self.plain
+            .map_or(Ok(()), |rows| rows.finish(&mut changes))?;
         let mut batch = if derivation.is_cheap() { usize::MAX } else { 1 };
         let (mut bytes, mut batched, mut parts) = (0, 0, Vec::new());
         for Difference {
@@ -88,7 +98,9 @@ impl Page {
                 bytes += response.add(full)?;
                 (batch, batched) = (MAX_COSTLY_BATCH.min(2 * batch), 0);
             }
-            if bytes + changes.text_bytes() >= RESPONSE_BYTES || (is_full && is_late()) {
+            if may_end_early
+                && (bytes + changes.text_bytes() >= RESPONSE_BYTES || (is_full && is_late()))
+            {
                 response.next_id = Some(id);
                 break;
             }

@@ -2,6 +2,7 @@
 //!
 //! **Invariant:** a row's results depend only on the rows that its reach covers. It may cover more.
 
+use skewproof_execute::Prefix;
 use skewproof_query::plan::{FrameBound, Window, WindowFunction};
 use skewproof_query::{Expr, SortKey, Value};
 
@@ -9,7 +10,9 @@ use skewproof_query::{Expr, SortKey, Value};
 #[derive(Default)]
 pub(crate) struct Reach {
     is_backwards: bool,
-    is_unbounded: bool,
+    pub is_unbounded: bool,
+    /// Whether it sees all those rows, but needs only their [`Prefix`]. [`Self::covers`] ignores that.
+    pub is_cumulative: bool,
     rows: u64,
     /// Its peers, and those of this many more groups.
     groups: Option<u64>,
@@ -40,7 +43,7 @@ impl Reach {
                 match &call.function {
                     WindowFunction::RowNumber
                     | WindowFunction::Rank
-                    | WindowFunction::DenseRank => reach.is_unbounded |= is_backwards,
+                    | WindowFunction::DenseRank => reach.is_cumulative |= is_backwards,
                     WindowFunction::Shift {
                         offset: Expr::Literal(Value::Int(offset), _),
                         backwards,
@@ -58,8 +61,11 @@ impl Reach {
                     | WindowFunction::LastValue(_)
                     | WindowFunction::Aggregate(_) => {
                         let (start, end) = (&call.frame.start, &call.frame.end);
-                        reach.is_unbounded |=
-                            *if is_backwards { start } else { end } == FrameBound::Unbounded;
+                        if is_backwards && Prefix::serves(call) {
+                            reach.is_cumulative = true;
+                        } else if *if is_backwards { start } else { end } == FrameBound::Unbounded {
+                            reach.is_unbounded = true;
+                        }
                         reach.add(start, window);
                         reach.add(end, window);
                     }
@@ -102,6 +108,11 @@ impl Reach {
     /// Whether [`Self::covers`] or the marker needs the fields of rows.
     pub fn needs_fields(&self) -> bool {
         !self.is_unbounded && (self.marker.is_some() || !self.limits.is_empty())
+    }
+
+    /// Whether [`Self::covers`] needs a gap's groups.
+    pub fn needs_groups(&self) -> bool {
+        self.groups.is_some()
     }
 
     /// Whether the row with the fields `own` may see the one with the fields `other`.

@@ -14,7 +14,7 @@ use crate::{
 
 /// Rows are routed this many at a time, an axis at a time.
 const BLOCK: usize = 256;
-/// Marks the anchor of a row that leaves a digit of a split open.
+/// Marks the anchor of a row that must be located by itself, mostly because it leaves a digit open.
 const OPEN: usize = MAX_CELLS;
 
 /// Sends rows to the cells of one plan.
@@ -173,31 +173,104 @@ impl BoundSplit {
     }
 }
 
+/// A split in a fixed form that fits a cache line. Rows of hundreds of splits come in no order, so the
+/// processor would mispredict any loop over their digits or columns.
+#[derive(Clone, Copy, Debug, Default)]
+struct QuickSplit {
+    value: u64,
+    /// [`OPEN`] if the split has an open digit, or does not fit this form.
+    start: u32,
+    /// One that is not needed has no stride.
+    digits: [QuickDigit; 2],
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct QuickDigit {
+    seed: u64,
+    count: u32,
+    stride: u32,
+    columns: [u16; 2],
+    has_two_columns: bool,
+}
+
+impl QuickSplit {
+    fn new(value: u64, split: &BoundSplit) -> QuickSplit {
+        let mut quick = QuickSplit {
+            value,
+            start: OPEN as u32,
+            ..QuickSplit::default()
+        };
+        let fits = |digit: &BoundDigit| (1..=2).contains(&digit.columns.len());
+        if split.open.is_empty() && split.digits.len() <= 2 && split.digits.iter().all(fits) {
+            quick.start = split.start as u32;
+            for (
+                quick,
+                BoundDigit {
+                    seed,
+                    columns,
+                    span,
+                },
+            ) in quick.digits.iter_mut().zip(&split.digits)
+            {
+                *quick = QuickDigit {
+                    seed: *seed,
+                    count: span.count as u32,
+                    stride: span.stride as u32,
+                    columns: [columns[0] as u16, columns[columns.len() - 1] as u16],
+                    has_two_columns: columns.len() == 2,
+                };
+            }
+        }
+        quick
+    }
+
+    /// The same as [`BoundSplit::first`].
+    #[inline]
+    fn first(&self, columns: &[Vec<u64>], row: usize) -> usize {
+        let mut first = self.start as usize;
+        for digit in &self.digits {
+            let of_one = hash::mix(digit.seed, columns[usize::from(digit.columns[0])][row]);
+            let of_two = hash::mix(of_one, columns[usize::from(digit.columns[1])][row]);
+            let hash = std::hint::select_unpredictable(digit.has_two_columns, of_two, of_one);
+            first += hash::bucket(hash, digit.count as usize) * digit.stride as usize;
+        }
+        first
+    }
+}
+
 #[derive(Clone, Debug)]
 struct BoundAxis {
     column: usize,
     salt: u64,
     span: Span,
     splits: Map<u64, BoundSplit>,
-    /// By the low bits of a value's hash, whether it may have a split. Its length is a power of
-    /// two.
-    maybe_split: Vec<bool>,
+    quick_splits: Vec<QuickSplit>,
+    /// A sparse table by the low bits of a value's hash, with linear probing. A slot has one more than
+    /// an index into `quick_splits`, or 0. Its length is a power of two.
+    slots: Vec<u32>,
 }
 
 impl BoundAxis {
     fn new(axis: &Axis, column: usize, span: Span, splits: Map<u64, BoundSplit>) -> BoundAxis {
         let salt = hash::salt(axis.variable);
-        let mut maybe_split = vec![false; (splits.len() * 32).next_power_of_two()];
-        let mask = maybe_split.len() - 1;
-        for &value in splits.keys() {
-            maybe_split[hash::mix(salt, value) as usize & mask] = true;
+        let quick_splits =
+            Vec::from_iter(splits.iter().map(|(value, it)| QuickSplit::new(*value, it)));
+        let mut slots = vec![0; (splits.len() * 8).next_power_of_two()];
+        let mask = slots.len() - 1;
+        for (number, split) in (1..).zip(&quick_splits) {
+            let mut slot = hash::mix(salt, split.value) as usize & mask;
+            while slots[slot] != 0 {
+                slot = (slot + 1) & mask;
+            }
+            slots[slot] = number;
         }
         BoundAxis {
             column,
             salt,
             span,
             splits,
-            maybe_split,
+            quick_splits,
+            slots,
         }
     }
 
@@ -206,23 +279,28 @@ impl BoundAxis {
     /// second corrects the hot ones.
     fn add_to(&self, anchors: &mut [usize], columns: &[Vec<u64>], first: usize) {
         let values = &columns[self.column][first..first + anchors.len()];
-        let usual = |value| ordinary(self.salt, value, self.span.count) * self.span.stride;
-        let mask = self.maybe_split.len() - 1;
-        let (mut suspects, mut count) = ([0; BLOCK], 0);
-        for (at, (anchor, &value)) in anchors.iter_mut().zip(values).enumerate() {
-            *anchor += usual(value);
-            suspects[count] = at as u16;
-            count += usize::from(self.maybe_split[hash::mix(self.salt, value) as usize & mask]);
+        let mask = self.slots.len() - 1;
+        let (mut terms, mut suspects, mut count) = ([0; BLOCK], [(0, 0); BLOCK], 0);
+        for (at, (term, &value)) in terms.iter_mut().zip(values).enumerate() {
+            *term = ordinary(self.salt, value, self.span.count) * self.span.stride;
+            let slot = hash::mix(self.salt, value) as usize & mask;
+            suspects[count] = (at as u32, slot as u32);
+            count += usize::from(self.slots[slot] != 0);
         }
-        for at in suspects[..count].iter().map(|&at| usize::from(at)) {
-            if let Some(bound_split) = self.splits.get(&values[at]) {
-                anchors[at] -= usual(values[at]);
-                anchors[at] += match bound_split.open[..] {
-                    [] => bound_split.first(|column| columns[column][first + at]),
-                    _ => OPEN,
-                };
+        for (at, mut slot) in suspects[..count]
+            .iter()
+            .map(|it| (it.0 as usize, it.1 as usize))
+        {
+            while let Some(index) = self.slots[slot].checked_sub(1) {
+                let split = &self.quick_splits[index as usize];
+                if split.value == values[at] {
+                    terms[at] = split.first(columns, first + at);
+                    break;
+                }
+                slot = (slot + 1) & mask;
             }
         }
+        (anchors.iter_mut().zip(&terms)).for_each(|(anchor, term)| *anchor += term);
     }
 }
 

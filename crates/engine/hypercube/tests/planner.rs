@@ -209,6 +209,34 @@ fn a_new_hot_job_is_spread_at_once_however_large_the_state_and_only_its_cells_ar
 }
 
 #[test]
+fn a_job_with_too_many_frozen_rows_is_spread_only_once_its_cell_has_long_been_busy() {
+    let mut cluster = start(feeds::corvane(View::TaskPeaks, Skew::Lifecycle), 16);
+    cluster.planner = cluster.planner.with_shedding(true);
+    cluster.rate = 2_000_000;
+    cluster.run_until(1000);
+    fill(&mut cluster, 1_100_000);
+    (cluster.cells.iter_mut()).for_each(|cell| cell.has_frozen_rows = true);
+    cluster.run_until(SHIFT_MS);
+    let (job, mut dropped) = ([(JOB, feeds::hot_job(SHIFT_MS))], 0);
+    let home = cluster.plan.span(&job);
+    let mut is_spread_after = |cluster: &mut Cluster, seconds: u64| {
+        while cluster.now_ms < SHIFT_MS + 1000 * seconds && cluster.plan.span(&job) == home {
+            let before = cluster.plan.clone();
+            cluster.run_until(cluster.now_ms + 1);
+            if cluster.plan.span(&job) > home && cluster.planner.drops_as_too_large(&cluster.plan) {
+                (cluster.plan, dropped) = (before, dropped + 1);
+            }
+        }
+        cluster.plan.span(&job) > home
+    };
+    assert!(!is_spread_after(&mut cluster, 5));
+    let busy = cluster.plan.cells_meeting(&job)[0];
+    make_costly(&mut cluster.cells[busy], 1e-6);
+    assert!(is_spread_after(&mut cluster, 10));
+    assert!((1..=2).contains(&dropped), "{dropped}");
+}
+
+#[test]
 fn a_job_that_is_only_warm_does_not_get_large_cells_rebuilt_at_once() {
     let moves = |stored_rows| {
         let mut cluster = start(feeds::corvane(View::Peaks, Skew::Uniform), 64);
@@ -577,4 +605,29 @@ fn consecutive_integers_fill_a_grid_evenly() {
     let columns = [numbers.clone(), numbers.clone(), numbers];
     Routes::new(&graph, &plan).route(2, 640_000, &columns, &mut out);
     assert!(out.iter().all(|rows| rows.len().abs_diff(10_000) < 500));
+}
+
+#[test]
+fn machines_that_all_announce_themselves_to_a_new_view_do_not_change_its_shape() {
+    let mut cluster = start(feeds::corvane(View::TaskPeaks, Skew::Corvane), 200);
+    let usual = feeds::corvane(View::TaskPeaks, Skew::Corvane).draw;
+    cluster.feed.draw = Box::new(
+        move |rng, now_ms| match now_ms < 500 && rng.random_ratio(1, 8) {
+            true => (0, rng.random()),
+            false => usual(rng, now_ms),
+        },
+    );
+    let mut calm = start(feeds::corvane(View::TaskPeaks, Skew::Corvane), 200);
+    calm.run_until(8000);
+    for end_ms in (2000..=8000).step_by(1000) {
+        cluster.run_until(end_ms);
+        assert!(cluster.plan.has_shape_of(&calm.plan), "{:?}", cluster.moves);
+    }
+    assert!(
+        cluster.moves.len() <= calm.moves.len(),
+        "{:?}",
+        cluster.moves
+    );
+    assert!(cluster.moves[0].0 <= 2000, "{:?}", cluster.moves);
+    assert_within(&mut cluster, 1.3, 1.5);
 }

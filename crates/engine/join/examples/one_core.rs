@@ -6,6 +6,7 @@
 //! cargo run --release -p skewproof-join --example one_core -- peaks --cells 16 --routers 4 --rate 10000000 --seconds 4
 //! cargo run --release -p skewproof-join --example one_core -- triangles --feed triangles --seconds 1
 //! cargo run --release -p skewproof-join --example one_core -- peaks --feed lifecycle --range 60 --seconds 120
+//! cargo run --release -p skewproof-join --example one_core -- task_peaks --feed lifecycle --preload 20000000 --hot-mib 256
 //! ```
 //!
 //! With many cells, each finds the caches cold and gets small frames, as workers on one host do.
@@ -19,7 +20,7 @@ use clap::Parser;
 use rustix::time::{ClockId, clock_gettime};
 use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Planner, Routes};
-use skewproof_join::{Cell, Page, Program, join_graph, routed_by};
+use skewproof_join::{Allowance, Cell, Freezer, MemoryShelf, Page, Program, join_graph, routed_by};
 use skewproof_query::{Catalog, View};
 use skewproof_sql::Define;
 
@@ -27,6 +28,8 @@ use skewproof_sql::Define;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const VERSIONS_A_SECOND: u64 = 25;
+
+const PRELOADED_A_VERSION: u64 = 20_000;
 
 const RETAINED_VERSIONS: u64 = 4;
 
@@ -55,6 +58,9 @@ struct Args {
     /// How many steps the range has, or 0 for a plain `now()`.
     #[arg(long, default_value_t = 12)]
     steps: u64,
+    /// Has each cell freeze rows to stay under this size.
+    #[arg(long)]
+    hot_mib: Option<usize>,
     #[command(flatten)]
     feed: Settings,
 }
@@ -99,6 +105,8 @@ struct Worker {
     /// By alias.
     frames: Vec<Vec<Vec<u8>>>,
     snapshot: Vec<Page>,
+    freezer: Freezer,
+    allowance: Option<Allowance>,
 }
 
 impl Worker {
@@ -110,6 +118,7 @@ impl Worker {
             for (alias, frames) in self.frames.iter().enumerate() {
                 cell.insert_encoded(alias, frames)?;
             }
+            self.freezer.end_task(cell, self.allowance.clone());
             cell.seal(version);
             cell.retain(version.saturating_sub(RETAINED_VERSIONS), &[]);
             anyhow::Ok(())
@@ -185,6 +194,11 @@ fn main() -> anyhow::Result<()> {
         cell: Cell::new(Arc::clone(&program)),
         frames: vec![Vec::new(); view.aliases.len()],
         snapshot: Vec::new(),
+        freezer: Freezer::default(),
+        allowance: args.hot_mib.map(|mib| Allowance {
+            bytes: mib << 20,
+            shelf: Arc::new(MemoryShelf),
+        }),
     };
     let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
     let (mut totals, versions, tick) = (
@@ -192,12 +206,24 @@ fn main() -> anyhow::Result<()> {
         args.seconds * VERSIONS_A_SECOND,
         SECOND / VERSIONS_A_SECOND,
     );
-    for version in 0..versions {
+    let preloading = feed
+        .streams()
+        .iter()
+        .map(|it| it.preloaded)
+        .max()
+        .unwrap_or(0)
+        .div_ceil(PRELOADED_A_VERSION);
+    for version in 0..preloading + versions {
+        let ticks = (version + 1).saturating_sub(preloading);
         for (index, alias) in view.aliases.iter().enumerate() {
             let stream =
                 (feed.streams().iter()).position(|stream| stream.name == alias.stream.name);
-            let span = version * tick..(version + 1) * tick;
-            let records = feed.between(stream.context("no such stream")?, span);
+            let stream = stream.context("no such stream")?;
+            let loaded = |versions| feed.streams()[stream].preloaded * versions / preloading;
+            let records = match ticks {
+                0 => feed.records(stream, loaded(version)..loaded(version + 1)),
+                _ => feed.between(stream, (ticks - 1) * tick..ticks * tick),
+            };
             let (len, is_repeat) = (
                 records.num_rows(),
                 view.aliases[..index]
@@ -221,7 +247,7 @@ fn main() -> anyhow::Result<()> {
             }
         }
         for worker in &mut workers {
-            let time = feed.first_ts() + ((version + 1) * tick) as i64;
+            let time = feed.first_ts() + (ticks * tick) as i64;
             worker.apply(version, time, &mut totals)?;
             if (version + 1).is_multiple_of(args.snapshot_every) {
                 worker.snapshot = worker.cell.snapshot();
@@ -248,6 +274,13 @@ fn report(totals: &mut Totals, workers: &mut [Worker]) {
         [500, 990, 1000].map(|rank| totals.applying[(totals.applying.len() - 1) * rank / 1000]);
     println!("a cell's version: median {median:.0?}, p99 {slow:.0?}, slowest {slowest:.1?}");
     let bytes: usize = workers.iter().map(|worker| worker.cell.state_bytes()).sum();
+    if workers[0].allowance.is_some() {
+        let frozen = workers[0].cell.frozen_size();
+        return println!(
+            "{} MB; {events} events; the first cell has {frozen:?}",
+            bytes / 1_000_000
+        );
+    }
     let program = Arc::clone(workers[0].cell.program());
     let mut stored = vec![0; program.view().aliases.len()];
     let mut rebuilding = Duration::ZERO;

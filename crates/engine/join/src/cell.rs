@@ -46,6 +46,8 @@ pub struct Cell {
     /// Present once the cell may freeze rows.
     pub(crate) cold: Option<Box<Cold>>,
     pub(crate) reseated: Reseated,
+    /// Whether rows are stored without being joined, because their results were saved too.
+    pub(crate) is_attaching: bool,
 }
 
 impl Cell {
@@ -86,6 +88,7 @@ impl Cell {
             leaders: Leaders::default(),
             cold: None,
             reseated: Reseated::default(),
+            is_attaching: false,
             program,
         }
     }
@@ -153,7 +156,7 @@ impl Cell {
 
     /// Stores a change to a relation, and returns the change that it makes to the relation above,
     /// unless that has it already.
-    fn apply<'a>(
+    pub(crate) fn apply<'a>(
         &mut self,
         number: usize,
         change: impl Iterator<Item = Batch<'a>>,
@@ -189,6 +192,9 @@ impl Cell {
             self.thaw_keys_of(number, change);
             let (Relation { place, layout, .. }, boxes) = (relation, self.dictionary.boxes());
             let rows = self.tables[table].absorb(change, *place, layout, boxes, found);
+            if self.is_attaching {
+                continue;
+            }
             if self.cold.is_some() {
                 self.thaw_partners(at, source, rows);
             }
@@ -236,17 +242,17 @@ impl Cell {
         let relation = &self.program.inputs[alias];
         let table = table_of(&self.program, &mut self.tables, &mut self.factors, alias);
         let mut adopted = Block::new(batch.width);
+        let keys = (0..batch.len()).flat_map(|at| &batch.row(at).words[..relation.keys.len()]);
+        let boxed = keys.filter_map(|word| boxes.get(*word));
+        let mut interned = self.dictionary.intern_all(boxed).into_iter();
         for index in 0..batch.len() {
             adopted.push(batch.row(index));
             let (key, payload) = adopted
                 .row_mut(index)
                 .words
                 .split_at_mut(relation.keys.len());
-            for word in key.iter_mut() {
-                if let Some(value) = boxes.get(*word) {
-                    *word = self.dictionary.intern(value);
-                }
-            }
+            let boxed = key.iter_mut().filter(|word| crate::word::is_boxed(**word));
+            boxed.zip(&mut interned).for_each(|(word, own)| *word = own);
             let Relation { layout, place, .. } = &**relation;
             for word in &mut payload[layout.extremes_at()..][..layout.latest] {
                 if let Some(value) = boxes.get(*word) {
@@ -287,6 +293,7 @@ impl Cell {
         let unprofitable = self.heavy.charge();
         self.settle_heavy_keys(unprofitable);
         self.heavy.seal(version);
+        self.bound_changed_sides();
         self.tables
             .iter_mut()
             .for_each(|table| table.rows.seal(version));

@@ -31,6 +31,8 @@ pub(crate) struct Deletions {
     /// By the era of the deletion, as it was when the row was queued.
     oldest_first: BinaryHeap<Reverse<(i64, u32)>>,
     queued: RowSet,
+    /// How many queued rows have frozen since their places were last removed.
+    released: usize,
     /// The era of the newest version.
     era: i64,
     /// Whether the cell has all its history. Until then it forgets nothing.
@@ -64,9 +66,18 @@ impl Deletions {
     }
 
     /// Lets the next key in a row that is freezing be queued under its own era. The row's old place in
-    /// the queue stays, and does no harm.
+    /// the queue does no harm, and stays until half the places are such.
     pub fn release(&mut self, row: u32) {
+        self.released += usize::from(self.queued.contains(row));
         self.queued.remove(row);
+        if self.released > self.oldest_first.len() / 2 {
+            let mut places = std::mem::take(&mut self.oldest_first).into_vec();
+            places.retain(|it| self.queued.contains(it.0.1));
+            places.sort_unstable_by_key(|&Reverse((era, row))| (row, era));
+            places.dedup_by_key(|it| it.0.1);
+            places.shrink_to_fit();
+            (self.oldest_first, self.released) = (places.into(), 0);
+        }
     }
 
     /// Whether rows have been set aside under this one's number.
@@ -168,7 +179,12 @@ impl Cell {
                 }
                 era => era.is_some(),
             });
+            let vacancies = self.factors[0].table.vacancies();
             self.empty(&rows);
+            // An era may have more deletions than fit in memory, and they thaw only to go.
+            if self.frozen_table_of(ALIAS).is_some() {
+                self.factors[0].remove_unseen(vacancies);
+            }
         }
         self.propagate(ALIAS);
         let queue = &mut self.deletions.oldest_first;

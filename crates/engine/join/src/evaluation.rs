@@ -42,17 +42,14 @@ impl<'a> Evaluation<'a> {
     ) -> Self {
         let view = &*program.view;
         let definition = &view.aliases[alias];
-        let filter = (definition.filter.as_ref()).map(|filter| filter.eval_batch(batch));
-        let mut kept = BooleanBuffer::new_set(batch.num_rows());
-        if let Some(Evaluated { values, .. }) = &filter {
-            kept = values.as_boolean().values().clone();
-            drop_nulls(&mut kept, values);
-        }
+        let mut evaluator = skewproof_query::expr::BatchEvaluator::new(batch);
+        let filter = (definition.filter.as_ref()).map(|filter| evaluator.eval(filter));
+        let mut kept = passed(filter.as_ref(), batch.num_rows());
         let keys = Vec::from_iter(definition.bindings.iter().map(|(_, binding)| {
             let mut finders = program.step_finders.iter();
             match finders.find(|finder| finder.binding == *binding) {
                 Some(finder) => finder.eval_batch(batch),
-                None => binding.eval_batch(batch),
+                None => evaluator.eval(binding),
             }
         }));
         let steps = &keys[keys.len() - view.ranges_of(alias).count()..];
@@ -70,7 +67,7 @@ impl<'a> Evaluation<'a> {
             kept = BooleanBuffer::collect_bool(kept.len(), is_good);
         }
         let arguments = program.arguments(alias);
-        let arguments = Vec::from_iter(arguments.map(|(at, expr)| (at, expr.eval_batch(batch))));
+        let arguments = Vec::from_iter(arguments.map(|(at, expr)| (at, evaluator.eval(expr))));
         let evaluated = arguments.iter().map(|(_, argument)| argument);
         let in_arguments = least_errors(evaluated, |record| kept.value(record));
 
@@ -112,11 +109,15 @@ impl<'a> Evaluation<'a> {
         }
         let failures =
             (in_arguments.into_iter()).map(|(record, error)| count(record, error, false));
+        let failures = Vec::from_iter(failures);
+        let keys = Vec::from_iter(keys.into_iter().map(|key| key.values));
+        let leaders =
+            (failures.is_empty()).then(|| crate::trailing::possible_leaders(view, &keys, &kept));
         Self {
             weights,
-            failures: failures.collect(),
-            kept: Kept::new(&kept),
-            keys: keys.into_iter().map(|key| key.values).collect(),
+            failures,
+            kept: Kept::new(&leaders.flatten().unwrap_or(kept)),
+            keys,
             arguments,
         }
     }
@@ -249,6 +250,16 @@ pub(crate) fn describe(
     Failure::new(error, &format!("record of {}", stream.name), values)
 }
 
+/// Those of so many records for which a filter is true, if there is one.
+fn passed(filter: Option<&Evaluated>, records: usize) -> BooleanBuffer {
+    let Some(Evaluated { values, .. }) = filter else {
+        return BooleanBuffer::new_set(records);
+    };
+    let mut kept = values.as_boolean().values().clone();
+    drop_nulls(&mut kept, values);
+    kept
+}
+
 fn drop_nulls(kept: &mut BooleanBuffer, values: &dyn Array) {
     if let Some(nulls) = values.nulls() {
         *kept = &*kept & nulls.inner();
@@ -353,11 +364,22 @@ fn append_words(
             kept.append(words, |record| word::of_int(flags.value(record).into()));
         }
         DataType::Utf8 => {
-            let texts = array.as_string::<i32>();
-            kept.append(words, |record| match texts.is_valid(record) {
-                true => dictionary.intern_text(texts.value(record)),
-                false => NULL,
+            let (texts, mut last) = (array.as_string::<i32>(), (None, NULL));
+            kept.append(words, |record| {
+                let text = texts.is_valid(record).then(|| texts.value(record));
+                if text != last.0 {
+                    last = (text, text.map_or(NULL, |it| dictionary.intern_text(it)));
+                }
+                last.1
             });
+        }
+        DataType::Decimal128(..) => {
+            let of_digits = |digits| i64::try_from(digits).map_or(NULL, word::of_int);
+            kept.append_values::<Decimal128Type, _>(array, words, NULL, of_digits);
+            if !word::are_plain(words[first..].iter().copied()) {
+                words.truncate(first);
+                append_each(array, kept, words, dictionary);
+            }
         }
         _ => append_each(array, kept, words, dictionary),
     }

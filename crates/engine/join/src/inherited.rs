@@ -43,7 +43,10 @@ impl Program {
         let in_scope = |row: &crate::failed::FailedRow| {
             let mut row = row.clone();
             let (scope, mut values) = (
-                std::mem::take(&mut row.kind.scope).0,
+                match self.view.lifted.is_empty() {
+                    true => std::mem::take(&mut row.kind.scope).0,
+                    false => row.kind.scope.0.clone(),
+                },
                 vec![skewproof_query::Value::Null; donor.variables.len()],
             );
             let filter = bequest.filter.as_ref().filter(|_| !scope.is_empty());

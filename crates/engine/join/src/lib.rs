@@ -19,7 +19,7 @@
 //! | `word`, `weight`, `payload`, `product` | how values and partial aggregates are packed, added and multiplied |
 //! | `storage` | paged rows, hash indexes, and the undo records behind versions |
 //! | `plan` | from a view to its tree and its delta joins |
-//! | `graph`, `project`, `evaluation`, `combiner`, `columns`, `inputs`, `wire` | the router's side |
+//! | `graph`, `project`, `evaluation`, `combiner`, `trailing`, `columns`, `inputs`, `wire` | the router's side |
 //! | `decode`, `cell`, `delta`, `page`, `sample` | the worker's side |
 //! | `saved` | the bytes of a checkpoint's pages |
 //! | `signed` | the relations that can lose rows, and the freeing of what they no longer need |
@@ -59,14 +59,15 @@ mod saved;
 mod shed;
 mod signed;
 mod storage;
+mod trailing;
 mod weight;
 mod wire;
 mod word;
 
 pub use cell::Cell;
 pub use cold::{
-    FIRST_FROZEN_ID, FrozenSize, MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes,
-    unless_absent,
+    Allowance, Attaching, FIRST_FROZEN_ID, Freezer, FrozenSize, MemoryShelf, SegmentFile, Shelf,
+    has_paused_for_bytes, unless_absent,
 };
 pub use decode::Malformed;
 pub use failed::FailedRecords;
@@ -77,7 +78,9 @@ pub use netting::Netting;
 pub use page::Page;
 pub use plan::Program;
 pub use project::Projector;
-pub use read::{Bounds, Effect, Entry, FactorRow, HeavyKey, Measure, Reading, RootRows, as_double};
+pub use read::{
+    Bounds, Effect, Entry, FactorRow, HeavyKey, Measure, Reach, Reading, RootRows, as_double,
+};
 pub use shed::{MovedKeys, Shedding, can_shed, cells_to_rebuild};
 pub use storage::{STRIDE, prefetch};
 pub use weight::Weight;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::cold::FrozenPage;
+use crate::cold::{FrozenPage, ResultsPage};
 use crate::columns::Columns;
 use crate::expiry::PanePage;
 use crate::failed::FailedRow;
@@ -28,6 +28,7 @@ pub(crate) enum Content {
     Panes(PanePage, Arc<Boxes>),
     Failed(Arc<[FailedRow]>),
     Frozen(Box<FrozenPage>),
+    Results(Box<ResultsPage>),
 }
 
 impl Page {
@@ -78,6 +79,14 @@ impl Page {
         }
     }
 
+    /// The bytes of a hot page of [results](crate::Cell::snapshot_results), if it has any rows.
+    pub fn save_results(&self) -> Option<Vec<u8>> {
+        match &self.content {
+            Content::Results(page) => page.save(),
+            _ => None,
+        }
+    }
+
     /// [`Self::inputs`] for a caller that cannot pause. `None` while a segment's bytes are absent.
     pub fn try_inputs(&self) -> Option<Inputs> {
         unless_absent(|| self.inputs())
@@ -103,6 +112,7 @@ impl Page {
                 }
                 .inputs();
             }
+            Content::Results(_) => unreachable!("results are no alias's inputs"),
             Content::Failed(rows) => {
                 inputs.failed = rows.to_vec();
                 return inputs;

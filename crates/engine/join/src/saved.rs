@@ -15,14 +15,16 @@
 //! NaN has the integer after that of infinity, and -0 has the next.
 //!
 //! Columns are found by what they hold, so a cell's layout can change. Pages of stored format 25 have no
-//! header, and never begin with two zeros, since no empty page is saved.
+//! header, and never begin with two zeros, since no empty page is saved. They lack the columns that keep
+//! the signs of zeros.
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Type, Value, Variable};
+use skewproof_query::{Function, Type, Value, Variable};
 
+use crate::payload::argument;
 use crate::plan::Relation;
-use crate::word::{Boxes, INFINITY, SIGN, Word, are_plain, fits, of_int, plain_words};
+use crate::word::{Boxes, INFINITY, NULL, SIGN, Word, are_plain, fits, of_int, plain_words};
 use crate::{Inputs, Malformed, Program};
 
 const HAS_HEADER: [u8; 2] = [0, 0];
@@ -112,7 +114,10 @@ impl Program {
         let relation = (self.inputs.get(alias)).filter(|it| !it.layout.is_signed);
         let (relation, bytes) = (relation.ok_or(OTHER_COLUMNS)?, &mut bytes);
         let columns = Column::all_of(relation);
-        let places = take_header(bytes, &columns)?;
+        let source = |at: &usize| self.source_of(alias, columns[*at], &columns);
+        let places = take_header(bytes, &columns)?.unwrap_or_else(|| {
+            Vec::from_iter((0..columns.len()).filter(|at| source(at).is_none()))
+        });
         let mut inputs = Inputs::new(relation, alias, 0);
         let rows = take::<u32>(bytes)? as usize;
         inputs.failed = take(bytes)?;
@@ -129,14 +134,49 @@ impl Program {
         for &at in (0..rows).flat_map(|_| &sums) {
             inputs.columns.sums[at].push(take(bytes)?);
         }
+        for at in (0..words).filter(|at| !places.contains(at)) {
+            let words = &mut inputs.columns.words;
+            let has_value = |records: &Word| at < relation.keys.len() || *records > 0;
+            let no_sign = |records| if has_value(records) { of_int(0) } else { NULL };
+            words[at] = match source(&at) {
+                Some(Unsaved::Key(key)) => words[key].clone(),
+                _ => words[relation.keys.len()].iter().map(no_sign).collect(),
+            };
+        }
         bytes.is_empty().then_some(inputs).ok_or(DAMAGED)
+    }
+
+    /// What fills one of an alias's `columns`, if format 25 did not save it.
+    fn source_of(&self, alias: usize, column: Column, columns: &[Column]) -> Option<Unsaved> {
+        let mut bindings = self.view.aliases[alias].bindings.iter();
+        let expr = match column {
+            Column::Key(variable, _) => &bindings.find(|it| it.0 == variable)?.1,
+            Column::Extreme(Some(at), ty) => {
+                let expr = argument(&self.view, at)?;
+                if self.view.aggregates[at].function == Function::Latest && ty.is_float() {
+                    let key = Column::Key(bindings.find(|it| it.1 == *expr)?.0, ty);
+                    return columns.iter().position(|it| *it == key).map(Unsaved::Key);
+                }
+                expr
+            }
+            _ => return None,
+        };
+        expr.is_zero_signs().then_some(Unsaved::Signs)
     }
 }
 
-/// Where each of a page's columns is among those that are `wanted`.
-fn take_header(bytes: &mut &[u8], wanted: &[Column]) -> Result<Vec<usize>, Malformed> {
+/// A column that format 25 did not save.
+enum Unsaved {
+    /// Which of some doubles are -0.
+    Signs,
+    /// A table's second copy of the key in this column.
+    Key(usize),
+}
+
+/// Where each of a page's columns is among those that are `wanted`, if it has a header.
+fn take_header(bytes: &mut &[u8], wanted: &[Column]) -> Result<Option<Vec<usize>>, Malformed> {
     let Some(rest) = bytes.strip_prefix(&HAS_HEADER) else {
-        return Ok((0..wanted.len()).collect());
+        return Ok(None);
     };
     *bytes = rest;
     if take::<u8>(bytes)? != ENCODING {
@@ -146,7 +186,7 @@ fn take_header(bytes: &mut &[u8], wanted: &[Column]) -> Result<Vec<usize>, Malfo
     let place = |column| wanted.iter().position(|it| it == column);
     let has_all = saved.len() == wanted.len() && wanted.iter().all(|it| saved.contains(it));
     let places = Option::from_iter(saved.iter().map(place));
-    places.filter(|_| has_all).ok_or(OTHER_COLUMNS)
+    places.filter(|_| has_all).map(Some).ok_or(OTHER_COLUMNS)
 }
 
 /// The integer that is saved for a plain word.

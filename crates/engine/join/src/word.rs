@@ -112,6 +112,13 @@ fn of_plain(value: &Value) -> Option<Word> {
     is_plain(word).then_some(word)
 }
 
+fn of_plain_key(value: &Value) -> Option<Word> {
+    match value {
+        Value::Double(double) => Some(of_key_double(*double)),
+        _ => of_plain(value),
+    }
+}
+
 /// Whether a column of type `ty` can hold the value as it is.
 pub(crate) fn fits(value: &Value, ty: Type) -> bool {
     match (value, ty) {
@@ -280,34 +287,44 @@ impl Dictionary {
 
     /// The value's word in a key, unless it would be boxed and has not been seen.
     pub fn find(&self, value: &Value) -> Option<Word> {
-        if let Value::Double(double) = value {
-            return Some(of_key_double(*double));
-        }
+        of_plain_key(value).or_else(|| self.find_boxed(self.hash(value), value))
+    }
+
+    fn find_boxed(&self, hash: u32, value: &Value) -> Option<Word> {
         // Equal decimals of different scales belong to different columns, and print differently.
         let scale = |value: &Value| match value {
             Value::Decimal { scale, .. } => *scale,
             _ => 0,
         };
-        of_plain(value).or_else(|| {
-            self.search(self.hash(value), |known| {
-                known == value && scale(known) == scale(value)
-            })
-        })
+        self.search(hash, |known| known == value && scale(known) == scale(value))
     }
 
     pub fn intern(&mut self, value: &Value) -> Word {
-        self.find(value).unwrap_or_else(|| self.add(value.clone()))
+        of_plain_key(value).unwrap_or_else(|| self.intern_boxed(self.hash(value), value))
+    }
+
+    fn intern_boxed(&mut self, hash: u32, value: &Value) -> Word {
+        (self.find_boxed(hash, value)).unwrap_or_else(|| self.add(hash, value.clone()))
+    }
+
+    /// The words of values that are all boxed. Their places in the table are first touched in a loop
+    /// of its own, so that the waits for memory overlap.
+    pub fn intern_all<'a>(&mut self, values: impl Iterator<Item = &'a Value>) -> Vec<Word> {
+        let hashed = Vec::from_iter(values.map(|value| (self.hash(value), value)));
+        for &(hash, _) in &hashed {
+            std::hint::black_box(self.words.find(widen(hash), |known| known.0 == hash));
+        }
+        let words = hashed.into_iter();
+        Vec::from_iter(words.map(|(hash, value)| self.intern_boxed(hash, value)))
     }
 
     /// The same for a value that competes to be a minimum, a maximum or the least failure. Of it and
     /// the value that it meets, one may be left unused.
     pub fn intern_extreme(&mut self, value: &Value) -> Word {
-        of_plain(value)
-            .or_else(|| self.find(value))
-            .unwrap_or_else(|| {
-                self.new_extremes += 1;
-                self.add(value.clone())
-            })
+        let before = self.len();
+        let word = of_plain(value).unwrap_or_else(|| self.intern(value));
+        self.new_extremes += self.len() - before;
+        word
     }
 
     /// How many values [`Self::intern_extreme`] has added since [`Self::retain`].
@@ -317,11 +334,12 @@ impl Dictionary {
 
     /// Allocates only if the text is new.
     pub fn intern_text(&mut self, text: &str) -> Word {
+        let hash = self.mixer.hash_one(text) as u32;
         self.search(
-            self.mixer.hash_one(text) as u32,
+            hash,
             |known| matches!(known, Value::Text(known) if **known == *text),
         )
-        .unwrap_or_else(|| self.add(text.into()))
+        .unwrap_or_else(|| self.add(hash, text.into()))
     }
 
     fn search(&self, hash: u32, is_it: impl Fn(&Value) -> bool) -> Option<Word> {
@@ -331,9 +349,8 @@ impl Dictionary {
         found.map(|&(_, word)| word.into())
     }
 
-    fn add(&mut self, value: Value) -> Word {
+    fn add(&mut self, hash: u32, value: Value) -> Word {
         self.text_bytes += text_bytes(&value);
-        let hash = self.hash(&value);
         let word = match self.free.pop() {
             Some(word) => {
                 self.boxes.replace(word.into(), value);

@@ -14,6 +14,7 @@
 //! A partition that has no leader when an attempt starts is left out of it. The copier says that it
 //! fails meanwhile, and starts again once that partition has a leader. A merge waits for it instead.
 
+use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -44,7 +45,7 @@ use crate::registered::Transcoder;
 use crate::sequence::{Floor, Sequence};
 use crate::stretch::Stretch;
 use crate::topics::{Access, BROKER_TIMEOUT, first_wanted};
-use crate::{Share, Topics, reread, rows};
+use crate::{Share, Topics, holes, reread, rows};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -94,7 +95,7 @@ enum Ended {
 struct Start {
     progress: Vec<Progress>,
     /// The reading's [floor](reread), and whether that has yet to be saved.
-    floor_millis: u64,
+    scanned: reread::Scanned,
     is_floor_new: bool,
 }
 
@@ -209,7 +210,7 @@ impl Copier {
             return Ok(Ended::StoppedOrChanged);
         };
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
-        let saved = &watch::Sender::default();
+        let (saved, ends) = (&watch::Sender::default(), lag.newest.subscribe());
         std::thread::scope(|scope| {
             let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
             let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {
@@ -249,7 +250,14 @@ impl Copier {
             let may_save = |gathering: &mut Gathering| {
                 Ok(self.compare_with_rows(description, gathering)? && is_unchanged()?)
             };
-            self.copy(feed, lookups, gathering, may_save, saved, stop)
+            let tombstone_life = LazyCell::new(|| holes::tombstone_life(access));
+            let watch = |gathering: &mut Gathering| {
+                let ends = ends.borrow().clone();
+                gathering.watch_backlogs(ends, |wait| {
+                    wait > holes::LEAST_LAG && wait > *tombstone_life
+                });
+            };
+            self.copy(feed, lookups, gathering, (watch, may_save), saved, stop)
         })
     }
 
@@ -291,9 +299,9 @@ impl Copier {
             progress = self.progress(topic)?;
         }
         let known = reread::known_floor(access, topic, &progress);
-        Ok(known.or(found).map(|floor_millis| Start {
+        Ok(known.or(found).map(|scanned| Start {
             progress,
-            floor_millis,
+            scanned,
             is_floor_new: known.is_none(),
         }))
     }
@@ -304,12 +312,18 @@ impl Copier {
         mut feed: Feed,
         mut lookups: Lookups,
         mut gathering: Gathering,
-        may_save: impl Fn(&mut Gathering) -> Result<bool>,
+        (watch_backlogs, may_save): (
+            impl Fn(&mut Gathering),
+            impl Fn(&mut Gathering) -> Result<bool>,
+        ),
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
         let mut checked = Instant::now();
         while !stop.comes_within(Duration::ZERO) {
+            if self.stream.table.is_some() {
+                watch_backlogs(&mut gathering);
+            }
             gathering.gather(
                 &self.stream,
                 &mut feed,
@@ -418,6 +432,7 @@ impl Copier {
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
         let mut likely = BTreeMap::new();
         let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
+        let asked_at = holes::now();
         let mut held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
         for (partition, offsets) in &mut held {
             offsets.start =
@@ -430,13 +445,23 @@ impl Copier {
         );
         let mut recent = is_merged.then(|| Recent::new(held.len(), times, may_move));
         let copied = reread::pasts(progress, topic.id, rereads.into()..u32::from(rereads) + 1);
+        let pasts = reread::pasts(progress, topic.id, 0..rereads.into());
+        let tombstone_life = LazyCell::new(|| holes::tombstone_life(access));
         let depth = recent.as_ref().map_or(0, |it| it.depth as u64);
         let distance = distance.saturating_add(depth);
         for (&partition, offsets) in &held {
             let mut stretch =
                 Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
-            stretch.new_floor = from.is_floor_new.then_some(from.floor_millis);
+            stretch.new_floor = from.is_floor_new.then_some(from.scanned);
+            if let Some(past) = pasts.get(&partition) {
+                stretch.watch_reading(from.scanned, *past);
+            }
+            if self.stream.table.is_some()
+                && copied.get(&partition).or(pasts.get(&partition)).is_some()
+            {
+                stretch.watch_backlog(asked_at, offsets.end, |wait| wait > *tombstone_life);
+            }
             starts.insert(partition, start);
             if let Some((recent, past)) = recent.as_mut().zip(copied.get(&partition))
                 && past.first < start
@@ -453,8 +478,8 @@ impl Copier {
                 .and_modify(|it| it.known = known);
         }
         let floor = Floor {
-            millis: from.floor_millis,
-            pasts: reread::pasts(progress, topic.id, 0..rereads.into()),
+            millis: from.scanned.floor_millis,
+            pasts,
         };
         let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent, floor);
         let gathering = Gathering::new(partitions, sequence);

@@ -9,7 +9,7 @@ use skewproof_query::Stream;
 
 use crate::changes::Records;
 use crate::feed::Feed;
-use crate::lag::Saved;
+use crate::lag::{Ends, Saved};
 use crate::lookups::{Known, Lookups};
 use crate::message::{Message, most_messages};
 use crate::overlap::Overlap;
@@ -108,6 +108,14 @@ impl Gathering {
             }
         }
         Ok(())
+    }
+
+    /// See [`Stretch::watch_backlog`].
+    pub fn watch_backlogs(&mut self, (at, ends): Ends, is_too_long: impl Fn(Duration) -> bool) {
+        for (partition, end) in ends {
+            (self.partitions.entry(partition))
+                .and_modify(|it| it.stretch.watch_backlog(at, end, &is_too_long));
+        }
     }
 
     pub fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {

@@ -134,6 +134,7 @@ impl History {
                 TopicNote::Position
                 | TopicNote::Notices
                 | TopicNote::HighestVersion
+                | TopicNote::CopiedAt
                 | TopicNote::Floor(_)
                 | TopicNote::Several(_) => {}
             }

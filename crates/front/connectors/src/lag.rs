@@ -12,6 +12,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow, ensure};
 use rdkafka::Offset;
 use skewproof_net::CopyProgress;
+use tokio::sync::watch;
 
 use crate::breaks::TopicConsumer;
 use crate::readers::{SEES_UNCOMMITTED, offsets_of};
@@ -24,6 +25,9 @@ const MEASUREMENTS_OF_GRACE: usize = 2;
 /// The next offset to save from each of a gateway's partitions.
 pub type Saved = BTreeMap<i32, u64>;
 
+/// A time since 1970, and where those partitions ended just after it.
+pub type Ends = (Duration, BTreeMap<i32, u64>);
+
 /// Compares the ends of a gateway's partitions with what it has saved, each summed over them.
 pub struct Lag<'a> {
     consumer: TopicConsumer,
@@ -31,6 +35,7 @@ pub struct Lag<'a> {
     all_partitions: i32,
     /// The latest ends, oldest first.
     ends: VecDeque<u64>,
+    pub newest: watch::Sender<Ends>,
 }
 
 impl<'a> Lag<'a> {
@@ -40,13 +45,14 @@ impl<'a> Lag<'a> {
             topic: &access.topic.name,
             all_partitions,
             ends: VecDeque::new(),
+            newest: watch::Sender::default(),
         })
     }
 
     /// Fails too while a partition is shorter than what has been copied from it. That lasts until
     /// the partition's next message.
     pub fn measure(&mut self, saved: impl Fn() -> Saved) -> Result<CopyProgress> {
-        let before = saved();
+        let (before, asked_at) = (saved(), crate::holes::now());
         let ends = self.ends_of(&before).map_err(|error| {
             anyhow!(
                 "the brokers do not say where the topic ends ({})",
@@ -59,6 +65,8 @@ impl<'a> Lag<'a> {
                 "partition {partition} has lost records: it ends at {end}, and had reached {next}"
             );
         }
+        let each = before.keys().copied().zip(ends.iter().copied());
+        self.newest.send_replace((asked_at, each.collect()));
         let end = ends.iter().sum();
         if self.ends.len() > MEASUREMENTS_OF_GRACE {
             self.ends.pop_front();

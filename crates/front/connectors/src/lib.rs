@@ -19,6 +19,7 @@ mod describe;
 mod feed;
 mod gathering;
 mod history;
+mod holes;
 mod horizon;
 mod lag;
 mod lanes;

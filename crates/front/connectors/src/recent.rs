@@ -34,6 +34,8 @@ pub struct Origin {
     pub millis: u64,
     /// As the event has it, if the table's version column is an LSN.
     pub lsn: Option<u64>,
+    /// By the source's own clock. Those of two producers may differ.
+    pub source_millis: Option<u64>,
 }
 
 /// How a change stands to the last one of its key.
@@ -132,7 +134,9 @@ impl Recent {
             None => Succession::InPlace,
             Some(old) if old.partition == new.partition => Succession::InPlace,
             Some(old)
-                if old.millis < new.millis && new.lsn.is_none_or(|it| old.lsn <= Some(it)) =>
+                if old.millis < new.millis
+                    && new.lsn.is_none_or(|it| old.lsn <= Some(it))
+                    && (new.source_millis).is_none_or(|it| old.source_millis <= Some(it)) =>
             {
                 Succession::Moved
             }
@@ -184,6 +188,7 @@ mod tests {
                 offset,
                 millis,
                 lsn: None,
+                source_millis: None,
             };
             recent.forget_the_oldest();
             recent.note(&vec![Value::Int(key)], origin, true)

@@ -7,7 +7,8 @@
 //! not below the floor. Those below it are passed over, and the rejects say so.
 //!
 //! The floor is saved with the reading's first entry. If it rose meanwhile, a row could be taken back to
-//! an earlier state and left there.
+//! an earlier state and left there. So if the topic drops more during the reading, and keys may have
+//! moved, all that can be done is to [say so](crate::holes).
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,6 +18,7 @@ use anyhow::{Result, ensure};
 use skewproof_input::{Producer, Progress, TopicNote};
 use skewproof_query::MessageKey;
 
+use crate::agreement::Fingerprint;
 use crate::describe::Description;
 use crate::history::unpack_last;
 use crate::placement::Placement;
@@ -36,6 +38,40 @@ pub struct Past {
     pub first: u64,
     pub end: u64,
     pub latest_millis: u64,
+}
+
+/// What a reading's scan has found.
+#[derive(Clone, Copy, Default)]
+pub struct Scanned {
+    pub floor_millis: u64,
+    /// Whether a key may have moved since the floor.
+    pub may_have_moved: bool,
+}
+
+impl Scanned {
+    /// The value of its [`TopicNote::Floor`].
+    pub fn note(self) -> u64 {
+        2 * self.floor_millis + u64::from(self.may_have_moved) + 1
+    }
+
+    fn from_note(note: u64) -> Option<Self> {
+        note.checked_sub(1).map(|it| Self {
+            floor_millis: it / 2,
+            may_have_moved: it % 2 == 1,
+        })
+    }
+}
+
+impl Past {
+    /// Moves `first` past a message. Returns the time until which messages before it have been dropped, or 0.
+    pub fn pass(&mut self, message: Fingerprint) -> u64 {
+        let has_hole = self.first < self.end.min(message.offset);
+        self.first = self.first.max(message.offset + 1);
+        match has_hole {
+            true => message.millis.min(self.latest_millis + 1),
+            false => 0,
+        }
+    }
 }
 
 /// For each partition that has had a message in these `readings`.
@@ -64,19 +100,19 @@ pub fn pasts(saved: &[Progress], topic: u128, readings: Range<u32>) -> BTreeMap<
 }
 
 /// The floor of the present reading, unless it has yet to be found.
-pub fn known_floor(access: Access, topic: &Description, saved: &[Progress]) -> Option<u64> {
+pub fn known_floor(access: Access, topic: &Description, saved: &[Progress]) -> Option<Scanned> {
     let rereads = access.topic.rereads;
     if rereads == 0 || topic.partitions == 1 || access.topic.spelling.has_fixed_keys {
-        return Some(0);
+        return Some(Scanned::default());
     }
     let wanted = TopicNote::Floor(first_generation(rereads));
     let floors = saved.iter().filter_map(|it| match &it.producer {
         Producer::TopicNote(id, _, note) if (*id, **note) == (topic.id, wanted) => {
-            it.next_sequence.checked_sub(1)
+            Scanned::from_note(it.next_sequence)
         }
         _ => None,
     });
-    floors.min()
+    floors.min_by_key(|it| it.floor_millis)
 }
 
 /// Finds the floor. `may_go_on` is asked now and then, with the offsets at which the partitions start.
@@ -85,7 +121,7 @@ pub fn find_floor(
     topic: &Description,
     saved: &[Progress],
     mut may_go_on: impl FnMut(&BTreeMap<i32, u64>) -> bool,
-) -> Result<Option<u64>> {
+) -> Result<Option<Scanned>> {
     let readers = Readers::connect(access, &[REPORTS_ENDS])?;
     let held = readers.all_held(&Vec::from_iter(0..topic.partitions))?;
     let starts = BTreeMap::from_iter(held.iter().map(|(at, it)| (*at, it.start)));
@@ -106,10 +142,7 @@ pub fn find_floor(
             if let Some(past) =
                 (unread.get_mut(&message.partition())).filter(|it| it.first < it.end)
             {
-                if it.offset > past.first {
-                    dropped_until = dropped_until.max(it.millis.min(past.latest_millis + 1));
-                }
-                (past.first, heard) = (past.first.max(it.offset + 1), now);
+                (dropped_until, heard) = (dropped_until.max(past.pass(it)), now);
                 placement.note(
                     message.key().filter(|_| has_keys),
                     message.partition(),
@@ -129,5 +162,8 @@ pub fn find_floor(
             "the topic does not give its old messages"
         );
     }
-    Ok(Some(dropped_until.min(placement.fixed_since_millis())))
+    Ok(Some(Scanned {
+        floor_millis: dropped_until.min(placement.fixed_since_millis()),
+        may_have_moved: dropped_until < placement.fixed_since_millis(),
+    }))
 }

@@ -125,6 +125,7 @@ impl Sequence {
             offset: fetched.fingerprint.offset,
             millis: fetched.fingerprint.millis,
             lsn: change.lsn,
+            source_millis: change.source_millis,
         };
         let note =
             |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin, is_new));

@@ -14,6 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use arrow::array::RecordBatch;
@@ -23,7 +24,9 @@ use skewproof_query::{Row, Stream, to_array};
 
 use crate::agreement::Fingerprint;
 use crate::history::{History, Source, Verdict, place};
+use crate::holes::{self, Backlog, Watch};
 use crate::message::{Message, RECORD_BITS};
+use crate::reread::{Past, Scanned};
 
 /// Each reading of a topic numbers its messages in its own block of this many generations.
 const GENERATIONS_OF_A_READING: u32 = 1 << 16;
@@ -42,7 +45,11 @@ pub struct Stretch {
     /// The generations of earlier readings whose numbers have yet to be taken.
     unclosed: BTreeSet<u32>,
     /// The reading's [floor](crate::reread), if that has yet to be saved.
-    pub new_floor: Option<u64>,
+    pub new_floor: Option<Scanned>,
+    watches: Vec<Watch>,
+    /// Earlier readings have copied the offsets before this.
+    copied_before: u64,
+    backlog: Backlog,
     pub history: History,
     /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
     /// been fetched.
@@ -112,6 +119,12 @@ impl Stretch {
             base,
             unclosed: earlier.filter(is_open).collect(),
             new_floor: None,
+            watches: Vec::new(),
+            copied_before: 0,
+            backlog: Backlog::since(match value(TopicNote::CopiedAt) {
+                0 => holes::now().as_secs(),
+                known => known,
+            }),
             history,
             taken: position,
             position,
@@ -131,6 +144,33 @@ impl Stretch {
         }
         stretch.reach(first)?;
         Ok(stretch)
+    }
+
+    /// Has the rejects say so if the topic drops more of what earlier readings have copied.
+    pub fn watch_reading(&mut self, scanned: Scanned, past: Past) {
+        let next = if self.unclosed.is_empty() {
+            self.start()
+        } else {
+            0
+        };
+        self.copied_before = past.end;
+        self.watches.extend(Watch::of_reading(scanned, past, next));
+    }
+
+    /// The same if it has dropped some of a backlog whose wait `is_too_long`. The partition had this `end` at
+    /// the time `at`, or later.
+    pub fn watch_backlog(
+        &mut self,
+        at: Duration,
+        end: u64,
+        is_too_long: impl Fn(Duration) -> bool,
+    ) {
+        let first = self.copied_before.max(self.position.offset());
+        self.backlog.note_end(at.as_secs(), end);
+        self.backlog.reach(first);
+        self.watches.retain(|it| !it.has_ended());
+        self.watches
+            .extend(self.backlog.watch(first..end, holes::now(), is_too_long));
     }
 
     /// The first offset that has not been taken.
@@ -184,6 +224,13 @@ impl Stretch {
         if let Some(doubt) = self.history.take_doubt() {
             self.give_notice(message.offset, doubt.into())?;
         }
+        let alarmed = Vec::from_iter(
+            self.watches
+                .extract_if(.., |it| it.finds_hole_before(message)),
+        );
+        if let Some(watch) = alarmed.first() {
+            self.give_notice(message.offset, watch.notice.into())?;
+        }
         self.reach(message.offset + 1)?;
         Ok(verdict)
     }
@@ -219,7 +266,11 @@ impl Stretch {
         let mut notes = self.history.take_notes();
         notes.insert(TopicNote::Position, self.position.number());
         notes.extend(highest_version.map(|it| (TopicNote::HighestVersion, it)));
-        notes.extend((self.new_floor.take()).map(|it| (TopicNote::Floor(0), it + 1)));
+        if stream.table.is_some() {
+            self.backlog.reach(self.position.offset());
+            notes.insert(TopicNote::CopiedAt, self.backlog.copied_at);
+        }
+        notes.extend((self.new_floor.take()).map(|it| (TopicNote::Floor(0), it.note())));
         let notes = Vec::from_iter(
             notes
                 .into_iter()
@@ -321,7 +372,10 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
         | TopicNote::Last(span)
         | TopicNote::Latest(span)
         | TopicNote::Several(span) => Some(&mut span.generation),
-        TopicNote::Position | TopicNote::Notices | TopicNote::HighestVersion => None,
+        TopicNote::Position
+        | TopicNote::Notices
+        | TopicNote::HighestVersion
+        | TopicNote::CopiedAt => None,
     }
 }
 

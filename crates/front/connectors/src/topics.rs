@@ -67,6 +67,16 @@ impl Access<'_> {
 impl Topics {
     /// A consumer of the topic's brokers, with some more settings. It has not talked to them yet.
     fn connect(&self, topic: &Topic, settings: &[(&str, &str)]) -> Result<TopicConsumer, SqlError> {
+        let mut config = self.settings_for(topic)?;
+        for (name, value) in settings {
+            config.set(*name, *value);
+        }
+        (config.set_log_level(Breaks::LOG_LEVEL))
+            .create_with_context(Breaks::default())
+            .map_err(|error| unreadable(topic, error))
+    }
+
+    pub(crate) fn settings_for(&self, topic: &Topic) -> Result<ClientConfig, SqlError> {
         let is_own =
             log_prefix_of(&topic.name).is_some_and(|it| Some(it) == self.log_prefix.as_deref());
         if is_own || topic.name.starts_with("__") {
@@ -82,13 +92,7 @@ impl Topics {
             let message = "a topic needs kafka_brokers, unless the gateways have --source-kafka";
             SqlError::new("22023", message)
         })?;
-        let mut config = consumer_settings(brokers);
-        for (name, value) in settings {
-            config.set(*name, *value);
-        }
-        (config.set_log_level(Breaks::LOG_LEVEL))
-            .create_with_context(Breaks::default())
-            .map_err(|error| unreadable(topic, error))
+        Ok(consumer_settings(brokers))
     }
 
     /// Fails unless a new stream can read the topic now, and says where it would start. This blocks for up

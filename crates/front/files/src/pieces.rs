@@ -8,10 +8,10 @@ use std::str::FromStr;
 use anyhow::{Context, Result, bail};
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::datatypes::DataType;
-use arrow::ipc::reader::{FileReader, StreamReader};
+use arrow::ipc::reader::FileReader;
 use arrow::ipc::writer::StreamWriter;
 use indicatif::ProgressBar;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use skewproof_columnar::{arrow_stream, parquet_file};
 
 use crate::text::{self, Syntax};
 
@@ -93,10 +93,7 @@ impl Source {
     pub fn split(&self, bar: &ProgressBar, give: Give) -> Result<()> {
         let file = File::open(&self.path)?;
         if self.kind == Kind::Parquet {
-            let (bytes, file) = (
-                file.metadata()?.len(),
-                ParquetRecordBatchReaderBuilder::try_new(file)?,
-            );
+            let (bytes, file) = (file.metadata()?.len(), parquet_file(file)?);
             let batches =
                 (file.metadata().file_metadata().num_rows() as u64).div_ceil(BATCH_ROWS as u64);
             let reader = file.with_batch_size(BATCH_ROWS).build()?;
@@ -110,7 +107,7 @@ impl Source {
             _ if file.fill_buf()?.starts_with(b"ARROW1") => {
                 return self.split_batches(FileReader::try_new(file, None)?, || (), give);
             }
-            _ => return self.split_batches(StreamReader::try_new(file, None)?, || (), give),
+            _ => return self.split_batches(arrow_stream(file)?, || (), give),
         };
         let expanded: Box<dyn Read> = match file.fill_buf()? {
             [0x1f, 0x8b, ..] => Box::new(flate2::bufread::MultiGzDecoder::new(file)),

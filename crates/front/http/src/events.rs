@@ -38,6 +38,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(15);
 /// Events are written in chunks of about this size.
 const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUERIES: usize = 10_000;
+/// A request that has compiled queries for this long lets other tasks run.
+const COMPILING_SLICE: Duration = Duration::from_micros(500);
 const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 /// Lets one request begin to compile in each turn of the scheduler. So when thousands reconnect
@@ -122,10 +124,14 @@ async fn respond(
         let _turn = TURNSTILE.lock().await;
         tokio::task::yield_now().await;
     }
+    let mut yielded_at = Instant::now();
     for (index, sql) in queries {
         let feed = Feed::start(&subscribing, index, &sql).await;
         feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
-        tokio::task::yield_now().await;
+        if yielded_at.elapsed() >= COMPILING_SLICE {
+            tokio::task::yield_now().await;
+            yielded_at = Instant::now();
+        }
     }
     let chunks = futures::stream::unfold(Events { feeds, memory }, |mut events| async move {
         Some((Ok::<_, Infallible>(events.next_chunk().await?), events))
@@ -271,6 +277,12 @@ impl Feed {
 }
 
 /// The form in which NDJSON ingest would accept the value. Numbers keep all their digits.
+pub fn to_json(value: &Value, ty: Type) -> String {
+    let mut json = Vec::new();
+    write_json(value, ty, &mut json).expect("a vector takes any bytes");
+    String::from_utf8_lossy(&json).into_owned()
+}
+
 fn write_json(value: &Value, ty: Type, out: &mut Vec<u8>) -> io::Result<()> {
     fn serialise(value: impl Serialize, out: &mut Vec<u8>) -> io::Result<()> {
         Ok(serde_json::to_writer(out, &value)?)

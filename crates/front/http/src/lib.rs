@@ -26,9 +26,10 @@ use axum::serve::IncomingStream;
 use axum::{Router, middleware};
 use connections::AxumListener;
 pub use decode::{
-    Compression, DECODER_COMMAND, Decoder, EmptyRows, Format, Reading, Scales, Unknown,
-    decode_for_parent, decode_objects, offer_decoders,
+    COLUMN_MARK, Compression, DECODER_COMMAND, Decoder, EmptyRows, Format, Reading, Scales,
+    Unknown, decode_for_parent, decode_objects, offer_decoders,
 };
+pub use events::to_json;
 use futures::FutureExt;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;

@@ -1,7 +1,6 @@
 //! Sorts parsed statements into the commands that a session runs, and refuses the rest.
 
 use std::collections::HashSet;
-use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_query::input::parse_interval;
@@ -20,13 +19,15 @@ use crate::{names, settings};
 pub(crate) enum Command {
     Empty,
     Define(String),
+    /// CREATE INDEX, as a query of what it names. It is checked, and makes nothing.
+    Index(Box<ast::Query>),
     /// INSERT, UPDATE, DELETE or TRUNCATE.
     Write(Box<ast::Statement>),
     CopyFrom(CopyFrom),
     /// With its shape, if its plan may be remembered.
     Select(Box<ast::Query>, Option<Shaped>),
     /// A SELECT that has not been parsed, because the plan of one like it is remembered.
-    Familiar(Shaped, Arc<str>, Vec<Parameter>),
+    Familiar(Shaped, Vec<Parameter>),
     /// The query of a cursor, all of whose rows are wanted at once.
     Gather(Box<ast::Query>),
     Copy(Box<ast::Query>, CopyFormat),
@@ -68,9 +69,16 @@ pub(crate) enum CursorCommand {
     Declare {
         name: String,
         query: Box<ast::Query>,
+        /// Whether it outlasts its transaction, if that commits.
+        is_holdable: bool,
     },
     /// Takes the next `count` rows, or as many as are left.
     Fetch {
+        name: String,
+        count: usize,
+    },
+    /// Passes over them instead.
+    Move {
         name: String,
         count: usize,
     },
@@ -90,7 +98,6 @@ pub(crate) struct CopyFrom {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct CopyFormat {
     pub csv: bool,
-    /// Only for COPY FROM.
     pub binary: bool,
     pub header: bool,
     pub delimiter: Option<char>,
@@ -111,6 +118,12 @@ impl Command {
                 Statement::Explain(subject) => Ok(Self::Explain(subject)),
                 Statement::Insert(insert) => Ok(Self::Write(insert)),
                 Statement::Subscribe(query, every) => Ok(Self::Subscribe(query, every)),
+                Statement::Fetch(name, count) => {
+                    Ok(Self::Cursor(CursorCommand::Fetch { name, count }))
+                }
+                Statement::Move(name, count) => {
+                    Ok(Self::Cursor(CursorCommand::Move { name, count }))
+                }
                 Statement::Other(other) => classify(*other),
             })
             .collect()
@@ -148,7 +161,7 @@ impl Command {
                 return rights.check(Action::Produce(&stream)).map_err(forbidden);
             }
             Self::CopyFrom(copy) => Action::Produce(&copy.name),
-            Self::Define(_) => Action::Define,
+            Self::Define(_) | Self::Index(_) => Action::Define,
             _ => Action::Administer,
         };
         rights.check(action).map_err(forbidden)
@@ -206,9 +219,9 @@ impl Command {
             | Self::Copy(query, _)
             | Self::Cursor(CursorCommand::Declare { query, .. })
             | Self::Subscribe(query, _)
-            | Self::Explain(Explained::Query(query)) => parameter::substitute(query, parameters)?,
-            Self::Write(statement) => parameter::substitute(statement, parameters)?,
-            Self::Drain(worker) => parameter::substitute(worker, parameters)?,
+            | Self::Explain(Explained::Query(query)) => parameter::declare(query, parameters)?,
+            Self::Write(statement) => parameter::declare(statement, parameters)?,
+            Self::Drain(worker) => parameter::declare(worker, parameters)?,
             _ => {}
         }
         Ok(self)
@@ -239,10 +252,7 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
             options,
             legacy_options,
             ..
-        } => match copy_format(options, legacy_options)? {
-            format if format.binary => return Err(SqlError::unsupported("COPY TO in binary")),
-            format => Command::Copy(copied_query(source)?, format),
-        },
+        } => Command::Copy(copied_query(source)?, copy_format(options, legacy_options)?),
         Sql::Copy {
             source:
                 ast::CopySource::Table {
@@ -263,12 +273,7 @@ fn classify(statement: ast::Statement) -> Result<Command, SqlError> {
         Sql::Update(_) | Sql::Delete(_) | Sql::Truncate(_) => Command::Write(Box::new(statement)),
         Sql::UNLISTEN { .. } => Command::NoEffect("UNLISTEN"),
         Sql::Declare { stmts } => Command::Cursor(declare(stmts)?),
-        Sql::Fetch {
-            name,
-            direction,
-            into: None,
-            ..
-        } => Command::Cursor(fetch(&name, &direction)?),
+        Sql::CreateIndex(index) => Command::Index(indexed(index)?),
         Sql::Close { cursor } => Command::Cursor(close(cursor)),
         Sql::Set(set) => classify_set(set)?,
         Sql::Reset(reset) => match reset.reset {
@@ -333,7 +338,6 @@ fn declare(declared: Vec<ast::Declare>) -> Result<CursorCommand, SqlError> {
     let options = [
         (cursor.binary, "a BINARY cursor"),
         (cursor.scroll, "a SCROLL cursor"),
-        (cursor.hold, "a cursor WITH HOLD"),
     ];
     if let Some((_, option)) = options.iter().find(|(chosen, _)| *chosen == Some(true)) {
         return Err(SqlError::unsupported(option));
@@ -341,22 +345,7 @@ fn declare(declared: Vec<ast::Declare>) -> Result<CursorCommand, SqlError> {
     Ok(CursorCommand::Declare {
         name: names::folded(cursor.names.first().ok_or_else(expected)?),
         query: cursor.for_query.ok_or_else(expected)?,
-    })
-}
-
-/// A cursor only moves forward. A count of 0 would ask for the current row again.
-fn fetch(name: &ast::Ident, direction: &ast::FetchDirection) -> Result<CursorCommand, SqlError> {
-    use ast::FetchDirection::{All, Count, Forward, ForwardAll, Next};
-    let count = match direction {
-        Next | Forward { limit: None } => Some(1),
-        All | ForwardAll => Some(usize::MAX),
-        Count { limit } | Forward { limit: Some(limit) } => limit.to_string().parse().ok(),
-        _ => None,
-    };
-    let refusal = || SqlError::unsupported(format_args!("FETCH {direction}"));
-    Ok(CursorCommand::Fetch {
-        name: names::folded(name),
-        count: count.filter(|&count| count > 0).ok_or_else(refusal)?,
+        is_holdable: cursor.hold == Some(true),
     })
 }
 
@@ -489,6 +478,19 @@ fn copied_query(source: ast::CopySource) -> Result<Box<ast::Query>, SqlError> {
     }
 }
 
+fn indexed(index: ast::CreateIndex) -> Result<Box<ast::Query>, SqlError> {
+    let mut query = copied_query(ast::CopySource::Table {
+        table_name: index.table_name,
+        columns: Vec::new(),
+    })?;
+    if let ast::SetExpr::Select(select) = &mut *query.body {
+        let keys = index.columns.into_iter().map(|it| it.column.expr);
+        select.projection = keys.map(ast::SelectItem::UnnamedExpr).collect();
+        select.selection = index.predicate;
+    }
+    Ok(query)
+}
+
 fn has_repeats<T>(options: &[T]) -> bool {
     let mut seen = HashSet::new();
     !options
@@ -538,6 +540,10 @@ fn copy_format(
         .is_some_and(|delimiter| !delimiter.is_ascii())
     {
         return Err(refuse(&"a delimiter of more than one byte"));
+    }
+    if format.binary && (format.header || format.delimiter.is_some() || format.null.is_some()) {
+        let message = "cannot specify HEADER, DELIMITER or NULL in BINARY mode";
+        return Err(SqlError::new("42601", message));
     }
     check_separators(&format)?;
     Ok(format)

@@ -186,7 +186,11 @@ impl Environment for Context<'_> {
             return found.find_map(Result::transpose).transpose();
         };
         if schema == PUBLIC {
-            return self.catalog()?.relation(None, name);
+            let catalog = self.catalog()?;
+            return match catalog.stream(name).filter(|it| it.table.is_none()) {
+                Some(stream) => Ok(Some(Relation::View(View::of_records(stream).into()))),
+                None => catalog.relation(None, name),
+            };
         }
         let qualified = format!("{schema}.{name}");
         let columns = match pg_catalog::table(&qualified) {
@@ -195,6 +199,10 @@ impl Environment for Context<'_> {
         };
         self.is_personal.update(|it| it || columns.is_some());
         Ok(columns.map(|columns| Relation::Table(qualified, columns)))
+    }
+
+    fn id_type(&self, table: &str, column: usize) -> Option<&str> {
+        pg_catalog::table(table)?.id_type(column)
     }
 
     fn has_uncommitted_rows(&self, view: &View) -> bool {

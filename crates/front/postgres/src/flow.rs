@@ -2,14 +2,24 @@
 
 use std::time::Duration;
 
+use skewproof_execute::rows_bytes;
 use skewproof_gateway::Fetched;
-use skewproof_query::{SqlError, Value};
+use skewproof_query::{Row, SqlError, Value};
 use skewproof_serve::RowPage;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
 
 use crate::engine::Task;
 use crate::error::timed_out;
+
+/// When a large result comes as a [`Flow`].
+#[derive(Clone, Copy)]
+pub(crate) enum Flows {
+    Never,
+    /// Unless that would slow down a small result.
+    IfAsQuick,
+    IfPossible,
+}
 
 pub(crate) struct Flow {
     pages: mpsc::Receiver<RowPage>,
@@ -53,6 +63,16 @@ impl Flow {
             (index + 1, 0)
         };
         Some(row)
+    }
+
+    /// The next rows, until they take `bytes` of memory. There are none once all have been taken.
+    pub async fn take_part(&mut self, bytes: usize) -> Result<Vec<Row>, SqlError> {
+        let (mut part, mut taken) = (Vec::new(), 0);
+        while taken < bytes && self.has_row().await? {
+            part.extend(self.take_row().map(Row::from));
+            taken += rows_bytes(&part[part.len() - 1..]);
+        }
+        Ok(part)
     }
 
     /// Waits for the next row, and says whether there is one.

@@ -9,6 +9,7 @@
 
 mod activity;
 mod command;
+mod cursor_list;
 mod engine;
 mod environment;
 mod error;

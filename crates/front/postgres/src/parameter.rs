@@ -1,13 +1,12 @@
-//! A client's parameters, which are put into a statement before it is planned.
-//!
-//! They enter the syntax tree as literals and never the text, so they need no escaping, and they
-//! are treated exactly as what a user typed is.
+//! A client's parameters. Their declared types are written into the statement's tree, as casts around
+//! each `$n`. Their values are not: the binder [asks for those](skewproof_sql::Parameters).
 
 use std::ops::ControlFlow;
+use std::sync::Arc;
 
 use skewproof_query::{Catalog, SqlError, Type};
 use skewproof_sql::ast::{self, Expr, Visit, VisitMut};
-use skewproof_sql::{cast, walk};
+use skewproof_sql::{Parameters, cast, walk};
 
 use crate::names;
 use crate::string_parameters::{StringType, type_strings};
@@ -15,7 +14,7 @@ use crate::string_parameters::{StringType, type_strings};
 /// The most parameters that a Bind message can carry.
 const LIMIT: usize = u16::MAX as usize;
 
-/// Each use of a parameter is a copy, so one long value could otherwise fill the memory.
+/// Each use of a parameter may be bound as a copy, so one long value could otherwise fill the memory.
 const MAX_COPIED_BYTES: usize = 32 << 20;
 
 /// A constant in PostgreSQL's text format. Without a type it takes the one that its place needs.
@@ -28,13 +27,12 @@ pub(crate) struct Parameter {
     pub string: Option<StringType>,
 }
 
-impl Parameter {
-    pub fn literal(&self) -> Expr {
-        let text = self.text.clone();
-        let literal = Expr::value(text.map_or(ast::Value::Null, ast::Value::SingleQuotedString));
-        let Some(ty) = self.ty else { return literal };
-        cast(literal, ty)
-    }
+/// Their values, for the binder.
+pub(crate) fn values(parameters: &[Parameter]) -> Parameters {
+    parameters
+        .iter()
+        .map(|it| it.text.as_deref().map(Arc::from))
+        .collect()
 }
 
 /// For `$n`, the number `n - 1`.
@@ -55,14 +53,11 @@ pub(crate) fn uses(tree: &impl Visit) -> Vec<usize> {
     uses
 }
 
-/// Replaces each `$n` in `tree`.
-pub(crate) fn substitute(
-    tree: &mut impl VisitMut,
-    parameters: &[Parameter],
-) -> Result<(), SqlError> {
+/// Gives each `$n` in `tree` the type that it was declared with.
+pub(crate) fn declare(tree: &mut impl VisitMut, parameters: &[Parameter]) -> Result<(), SqlError> {
     type_strings(tree, parameters);
     let mut bytes = 0;
-    let mut replace = |expr: &mut Expr, position: usize| {
+    let mut declare = |expr: &mut Expr, position: usize| {
         let Some(parameter) = parameters.get(position) else {
             let message = format!("there is no parameter ${}", position + 1);
             return Err(SqlError::new("42P02", message));
@@ -75,11 +70,13 @@ pub(crate) fn substitute(
             );
             return Err(SqlError::new("54000", message));
         }
-        *expr = parameter.literal();
+        if let Some(ty) = parameter.ty {
+            *expr = cast(expr.clone(), ty);
+        }
         Ok(())
     };
     let refusal = walk::expressions_mut(tree, |expr| {
-        match position(expr).map(|position| replace(expr, position)) {
+        match position(expr).map(|position| declare(expr, position)) {
             Some(Err(error)) => ControlFlow::Break(error),
             _ => ControlFlow::Continue(()),
         }
@@ -87,9 +84,10 @@ pub(crate) fn substitute(
     refusal.break_value().map_or(Ok(()), Err)
 }
 
-/// The text of a string constant, cast or not.
+/// The text of a string constant or of a parameter, cast or not.
 pub(crate) fn string_constant(expr: &Expr) -> Option<String> {
     match expr {
+        _ if let Some(position) = position(expr) => Some(Parameters::at(position)??.to_string()),
         Expr::Value(value) => value.value.clone().into_string(),
         Expr::Cast { expr, .. } | Expr::Nested(expr) => string_constant(expr),
         _ => None,

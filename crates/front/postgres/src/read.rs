@@ -9,16 +9,16 @@ use skewproof_execute::Held;
 use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot};
 use skewproof_query::plan::{Environment, Query, Source};
 use skewproof_query::{Column, Row, SqlError, Type};
-use skewproof_serve::{is_export, is_light};
+use skewproof_serve::{has_threshold, is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
 use crate::engine::{Engine, TIME_LIMIT};
 use crate::environment::{Context, Moment, Need};
 use crate::error::timed_out;
-use crate::flow::Flow;
+use crate::flow::{Flow, Flows};
 use crate::own_writes::{OwnWrites, TableRead};
-use crate::plans::{Planned, Shaped};
+use crate::plans::{Planned, Setting, Shaped};
 use crate::settings::Settings;
 use crate::{ResultSet, pg_catalog, system};
 
@@ -88,6 +88,11 @@ impl Reading {
         self.marker.get_or_try_init(|| self.client.marker()).await
     }
 
+    /// Whether `error` says only that a version is gone, and the statement could have any later one.
+    pub fn may_move_on(&self, error: &SqlError) -> bool {
+        error.code == "40001" && !self.held && self.own_writes.is_none() && self.version().is_some()
+    }
+
     /// The version, if it has been chosen.
     pub fn version(&self) -> Option<u64> {
         self.snapshot.get().map(Snapshot::version)
@@ -99,15 +104,16 @@ impl Reading {
         settings: &Settings,
         engine: &Engine,
     ) -> Result<ResultSet, SqlError> {
-        self.select_noting(query, settings, engine, |_| {}).await
+        (self.select_noting(query, settings, engine, Flows::Never, |_| {})).await
     }
 
-    /// The same, but `note` is first shown the plan.
+    /// The same, but `note` is first shown the plan, and many rows may come as a flow.
     pub async fn select_noting(
         &self,
         query: &ast::Query,
         settings: &Settings,
         engine: &Engine,
+        flows: Flows,
         note: impl FnOnce(&Query),
     ) -> Result<ResultSet, SqlError> {
         let mut context = Context::new(settings, self.started);
@@ -116,7 +122,7 @@ impl Reading {
         }))
         .await??;
         note(&plan);
-        self.answer(planned(plan, &context), context, engine, false)
+        self.answer(planned(plan, &context), context, engine, flows)
             .await
     }
 
@@ -129,19 +135,29 @@ impl Reading {
         engine: &Engine,
     ) -> Result<ResultSet, SqlError> {
         let mut context = Context::new(settings, self.started);
+        // Most statements never come again, and need no slots.
+        let repeated = shaped.filter(|it| self.own_writes.is_none() && engine.plans().knows(it));
         let plan = self.bind(&mut context, |context| {
-            skewproof_sql::plan_read(context, query)
+            match repeated.and_then(|it| it.plan(context, query)) {
+                Some(generic) => Ok(generic),
+                None => skewproof_sql::plan_read(context, query).map(|plan| (plan, Vec::new())),
+            }
         });
-        let planned = planned(plan.await??, &context);
+        let (plan, free) = plan.await??;
+        let planned = planned(plan, &context);
+        let filled = match repeated.filter(|_| !free.is_empty()) {
+            Some(shaped) => shaped.fill(&planned, &settings.zone()),
+            None => Some(planned.clone()),
+        };
+        let filled =
+            filled.ok_or_else(|| SqlError::internal("a plan does not suit its own constants"))?;
         if let (Some(shaped), Some(catalog), None) = (shaped, &context.catalog, &self.own_writes)
             && !context.is_personal.get()
             && Arc::ptr_eq(catalog, &self.client.catalog())
         {
-            engine
-                .plans()
-                .learn((query, shaped), &planned, catalog, settings);
+            (engine.plans()).learn(shaped, &planned, free, &Setting::new(catalog, settings));
         }
-        self.answer(planned, context, engine, true).await
+        self.answer(filled, context, engine, Flows::IfAsQuick).await
     }
 
     /// The same for a query whose plan is remembered, if it is.
@@ -153,14 +169,19 @@ impl Reading {
     ) -> Result<Option<ResultSet>, SqlError> {
         let catalog = match self.is_fixed() {
             _ if self.own_writes.is_some() => return Ok(None),
-            true => self.snapshot().await?.catalog(),
+            true => Box::pin(self.snapshot()).await?.catalog(),
             false => self.marker().await?.catalog(),
         };
-        let Some(planned) = engine.plans().find(shaped, &catalog, settings) else {
+        let Some(planned) = engine
+            .plans()
+            .find(shaped, &Setting::new(&catalog, settings))
+        else {
             return Ok(None);
         };
         let context = Context::new(settings, self.started);
-        self.answer(planned, context, engine, true).await.map(Some)
+        self.answer(planned, context, engine, Flows::IfAsQuick)
+            .await
+            .map(Some)
     }
 
     async fn answer(
@@ -168,7 +189,7 @@ impl Reading {
         planned: Planned,
         context: Context<'_>,
         engine: &Engine,
-        may_flow: bool,
+        flows: Flows,
     ) -> Result<ResultSet, SqlError> {
         let limit = context.settings.statement_timeout();
         let selection = match planned {
@@ -191,13 +212,18 @@ impl Reading {
         } else {
             let (reading, (outlet, pages)) = (self.clone(), Outlet::new());
             let read = engine.spawn(async move {
-                let read = match may_flow && is_export(&selection) {
+                let is_flow = match flows {
+                    Flows::Never => false,
+                    Flows::IfAsQuick => is_export(&selection) && !has_threshold(&selection),
+                    Flows::IfPossible => is_export(&selection),
+                };
+                let read = match is_flow {
                     true => Read::Export(&selection, &outlet),
                     false => Read::Rows(&selection),
                 };
                 reading.poll(read, &asker).await
             });
-            match Flow::begin(read, pages, limit).await? {
+            match Box::pin(Flow::begin(read, pages, limit)).await? {
                 Ok(flow) => {
                     result.flow = Some(flow.into());
                     return Ok(result);
@@ -305,6 +331,14 @@ impl Reading {
                 continue;
             }
             let rows = match &source {
+                Source::View(selection) if selection.view.records().is_some() => {
+                    let reading = self
+                        .clone()
+                        .records(selection.clone(), context.settings.reads_records);
+                    let fetched = engine.apart(reading).await?;
+                    memory.push(fetched.memory);
+                    fetched.rows
+                }
                 Source::View(_) | Source::Aggregation(_) => {
                     let fetched =
                         (self.fetch(source.clone(), context.settings.asker(), engine)).await?;
@@ -391,9 +425,25 @@ impl Reading {
         }
     }
 
+    /// Has the routers answer for a stream, if the user `is_allowed` to see its records.
+    async fn records(
+        self,
+        selection: Box<skewproof_query::Selection>,
+        is_allowed: bool,
+    ) -> Result<Fetched, SqlError> {
+        if !is_allowed {
+            let why = "permission denied: reading a stream takes the right to create views";
+            Err(SqlError::new("42501", why))
+        } else if self.is_fixed() {
+            self.snapshot().await?.records(&selection).await
+        } else {
+            self.client.records(&selection).await
+        }
+    }
+
     async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
         match self.is_fixed() {
-            true => self.snapshot().await?.poll(read, asker).await,
+            true => Box::pin(self.snapshot()).await?.poll(read, asker).await,
             false => self.marker().await?.poll(read, asker).await,
         }
     }
@@ -408,7 +458,9 @@ fn planned(plan: Query, context: &Context) -> Planned {
     match plan.as_selection() {
         // Only the engine counts the memory of what it computes.
         Ok(selection)
-            if !plan.builds_long_values() && !context.has_uncommitted_rows(&selection.view) =>
+            if !plan.builds_long_values()
+                && selection.view.records().is_none()
+                && !context.has_uncommitted_rows(&selection.view) =>
         {
             Planned::Rows(selection.into())
         }

@@ -6,6 +6,7 @@
 //! As in PostgreSQL, a change belongs to its transaction. Outside BEGIN, that is all the statements
 //! up to the next ReadyForQuery.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use skewproof_query::{SessionZone, SqlError};
 use skewproof_sql::ast::TransactionIsolationLevel;
 
 use crate::activity::Oversight;
+use crate::cursor_list::CursorList;
 use crate::search_path::SearchPath;
 use crate::startup_options;
 
@@ -21,6 +23,7 @@ const CHANGED_LIMIT: usize = 200;
 const LENGTH_LIMIT_BYTES: usize = 1_000;
 /// `on`, `off`, or the cost in rows from which a read that repeats is kept.
 const KEEP_READS: &str = "keep_reads";
+pub(crate) const INTERVAL_STYLE: &str = "IntervalStyle";
 pub(crate) const TIME_ZONE: &str = "TimeZone";
 
 /// Sent to every client at the start. They cannot be changed.
@@ -32,7 +35,6 @@ const FIXED: &[(&str, &str)] = &[
     ("server_encoding", "UTF8"),
     ("client_encoding", "UTF8"),
     ("DateStyle", "ISO, MDY"),
-    ("IntervalStyle", "postgres"),
     ("integer_datetimes", "on"),
     ("standard_conforming_strings", "on"),
     ("in_hot_standby", "off"),
@@ -50,6 +52,7 @@ const DEFAULTS: &[(&str, &str)] = &[
     ("extra_float_digits", "1"),
     ("idle_in_transaction_session_timeout", "0"),
     ("idle_session_timeout", "0"),
+    (INTERVAL_STYLE, "postgres"),
     (KEEP_READS, "on"),
     ("lc_collate", "C"),
     ("max_identifier_length", "63"),
@@ -68,6 +71,10 @@ pub(crate) struct Settings {
     pub process_id: i32,
     /// This follows from the login, and no statement can change it.
     pub oversight: Oversight,
+    /// Kept by the connection, whatever happens to the settings.
+    pub cursors: CursorList,
+    /// So does this: whether the user may see a stream's records, as one who can create views could anyway.
+    pub reads_records: bool,
     at_start: BTreeMap<String, String>,
     changed: BTreeMap<String, String>,
     /// Present once the current transaction has changed a setting.
@@ -88,7 +95,7 @@ fn changes_answers(name: &str, value: &str) -> bool {
         "datestyle" => !["sql", "postgres", "german"]
             .iter()
             .any(|style| value.contains(style)),
-        "intervalstyle" => is_one_of(&["postgres"]),
+        "intervalstyle" => is_one_of(&["postgres", "iso_8601"]),
         "standard_conforming_strings" | "array_nulls" => is_one_of(&["on", "true"]),
         "client_encoding" => {
             // PostgreSQL ignores the rest. asyncpg sends quotes, which a pool passes on.
@@ -154,21 +161,22 @@ impl Settings {
     }
 
     pub fn get(&self, name: &str) -> Result<&str, SqlError> {
-        let name = name.to_lowercase();
+        let name = match name
+            .bytes()
+            .all(|it| it.is_ascii() && !it.is_ascii_uppercase())
+        {
+            true => Cow::Borrowed(name),
+            false => Cow::Owned(name.to_lowercase()),
+        };
         let built_in = |table: &[(&str, &'static str)]| {
             table
                 .iter()
                 .find(|(known, _)| known.eq_ignore_ascii_case(&name))
                 .map(|entry| entry.1)
         };
-        let chosen = self
-            .changed
-            .get(&name)
-            .or(self.at_start.get(&name))
-            .map(String::as_str);
         built_in(FIXED)
-            .or(chosen)
-            .or(built_in(DEFAULTS))
+            .or_else(|| self.chosen(&name))
+            .or_else(|| built_in(DEFAULTS))
             .ok_or_else(|| {
                 SqlError::new(
                     "42704",
@@ -233,6 +241,7 @@ impl Settings {
             | "idle_in_transaction_session_timeout"
             | "idle_session_timeout" => duration(&lower).map(|_| lower),
             "timezone" => Some(SessionZone::named(&value)?.name().into()),
+            "intervalstyle" => Some(lower.replace("default", "postgres")),
             KEEP_READS => keep_above(&lower).map(|_| lower),
             "default_transaction_isolation" => isolation_level(&lower).map(|_| lower),
             "default_transaction_read_only" => {
@@ -271,7 +280,8 @@ impl Settings {
 
     pub fn zone(&self) -> SessionZone {
         let zone = self.chosen("timezone").map(SessionZone::named);
-        zone.and_then(Result::ok).unwrap_or_default()
+        let zone = zone.and_then(Result::ok).unwrap_or_default();
+        zone.with_iso_intervals(self.chosen("intervalstyle") == Some("iso_8601"))
     }
 
     pub fn search_path(&self) -> SearchPath {

@@ -1,5 +1,6 @@
 //! Starts subscriptions, for `COPY (SUBSCRIBE ...)` and for server-sent events.
 
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use skewproof_gateway::{Client, Marker};
@@ -7,10 +8,16 @@ use skewproof_query::{Column, SessionZone, SqlError};
 use skewproof_serve::{Pace, Subscription};
 use skewproof_sql::{Statement, ast};
 
+use crate::plans::{Planned, Plans, Setting, Shaped};
+use crate::settings::Settings;
 use crate::{system, tree_size};
 
 /// A subscription keeps its compiled selection, which is this many times smaller than its tree.
 pub(crate) const TREE_PER_SELECTION: usize = 8;
+
+/// A crowd that reconnects sends a few shapes of text a hundred thousand times. A subscription knows
+/// fewer names than a session's read does, so their plans are kept apart.
+static PLANS: LazyLock<Plans> = LazyLock::new(Plans::default);
 
 /// Starts subscriptions of one user that keep to one pace.
 pub struct Subscribing<'a> {
@@ -42,6 +49,21 @@ impl<'a> Subscribing<'a> {
 
     /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
     pub async fn to_text(&self, sql: &str) -> Result<(Vec<Column>, Subscription), SqlError> {
+        let (shaped, catalog, settings) = (
+            Shaped::of(sql, &[]),
+            self.marker.catalog(),
+            Settings::default(),
+        );
+        let setting = Setting::new(&catalog, &settings);
+        if let Some(Planned::Rows(selection)) =
+            shaped.as_ref().and_then(|it| PLANS.find(it, &setting))
+        {
+            let (columns, selection) = (selection.columns.clone(), Arc::unwrap_or_clone(selection));
+            return Ok((
+                columns,
+                self.marker.subscribe(selection, self.user, &self.pace),
+            ));
+        }
         let subscribing = async {
             let (query, pace) = match <[_; 1]>::try_from(skewproof_sql::parse(sql)?) {
                 Ok([Statement::Subscribe(query, Duration::ZERO)]) => (query, self.pace.clone()),
@@ -52,9 +74,18 @@ impl<'a> Subscribing<'a> {
                 },
                 _ => return Err(not_a_query()),
             };
-            self.start(&query, &SessionZone::UTC, &pace).await
+            let started = self.start(&query, &SessionZone::UTC, &pace).await?;
+            // A subscription to a plain view has to end with that view.
+            if let Some(shaped) = &shaped
+                && let Some((plan, free)) = SessionZone::UTC.bind(|| shaped.plan(&*catalog, &query))
+                && let Ok(selection) = plan.as_selection()
+                && skewproof_sql::plain_views_in(&catalog, &query).is_empty()
+            {
+                PLANS.learn(shaped, &Planned::Rows(selection.into()), free, &setting);
+            }
+            Ok(started)
         };
-        tree_size::within_limit(self.client, sql, self.user, subscribing).await
+        tree_size::within_limit(self.client, sql, self.user, Box::pin(subscribing)).await
     }
 
     pub(crate) async fn to_query(

@@ -36,6 +36,8 @@ enum RowSource {
     Views,
     /// The cluster's kept views, and this gateway's kept selections.
     KeptReads,
+    /// What the sinks' gateways last said.
+    Sinks,
     /// The binder's own tables.
     Functions,
     /// The coordinator's latest view, which belongs to no version.
@@ -202,6 +204,23 @@ pub(crate) const TABLES: &[SystemTable] = &[
         source: RowSource::Status(nodes),
     },
     SystemTable {
+        name: "sinks",
+        columns: &[
+            ("sink", Text),
+            ("view", Text),
+            ("destination", Text),
+            ("state", Text),
+            ("delivered", BigInt),
+            ("backlog", BigInt),
+            ("gateway", Text),
+            ("error", Text),
+            ("gaps", BigInt),
+            ("version", BigInt),
+            ("prompt", Boolean),
+        ],
+        source: RowSource::Sinks,
+    },
+    SystemTable {
         name: "log_damage",
         columns: &[
             ("holder", Text),
@@ -242,7 +261,7 @@ impl SystemTable {
     pub fn would_show(&self, changes: &Changes) -> bool {
         match self.source {
             RowSource::Producers | RowSource::Streams | RowSource::Errors => !changes.is_empty(),
-            RowSource::Views | RowSource::KeptReads | RowSource::Status(_) => {
+            RowSource::Views | RowSource::Sinks | RowSource::KeptReads | RowSource::Status(_) => {
                 changes.has_definitions()
             }
             RowSource::Functions | RowSource::Connections(_) => false,
@@ -265,6 +284,16 @@ impl SystemTable {
             RowSource::KeptReads => {
                 let kept = reading.client.kept_reads().await;
                 kept.iter().map(|it| kept_read(it, oversight)).collect()
+            }
+            RowSource::Sinks => {
+                reading.client.fresh_catalog().await?;
+                reading
+                    .client
+                    .sinks()
+                    .await
+                    .iter()
+                    .map(|(it, progress)| sink(it, progress.as_ref()))
+                    .collect()
             }
             RowSource::Functions => accepted().into_iter().map(function).collect(),
             RowSource::Status(rows) => rows(&reading.client.status().await?),
@@ -303,6 +332,23 @@ fn stream(health: &StreamHealth) -> Row {
         known_count(source.and_then(|source| source.lag)),
         (source.and_then(|source| source.error.as_deref())).map_or(Value::Null, text),
         text(&Vec::from_iter(slots).join(" ")),
+    ]
+}
+
+fn sink(sink: &skewproof_query::Sink, progress: Option<&skewproof_gateway::SinkProgress>) -> Row {
+    let error = progress.map(|it| it.error.as_deref());
+    vec![
+        text(&sink.name),
+        text(&sink.view),
+        text(sink.destination.public()),
+        text(error.map_or("unknown", |it| it.map_or("live", |_| "failing"))),
+        progress.map_or(Value::Null, |it| count(it.delivered)),
+        progress.map_or(Value::Null, |it| count(it.backlog)),
+        (progress.and_then(|it| it.gateway.as_deref())).map_or(Value::Null, text),
+        error.flatten().map_or(Value::Null, text),
+        progress.map_or(Value::Null, |it| count(it.gaps)),
+        progress.map_or(Value::Null, |it| count(it.version)),
+        progress.map_or(Value::Null, |it| Value::Boolean(it.is_prompt)),
     ]
 }
 

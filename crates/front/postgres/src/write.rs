@@ -3,16 +3,27 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arrow::array::RecordBatch;
 use skewproof_gateway::{Changes, Writer};
+use skewproof_input::batch_bytes;
 use skewproof_query::plan::{Query, Source};
-use skewproof_query::{SqlError, Stream, Type};
-use skewproof_sql::{Write, ast, copy_target, insert_rows};
+use skewproof_query::{Column, Row, SqlError, Stream, Type};
+use skewproof_sql::{MAX_WRITTEN_BYTES, Write, ast, copy_target, insert_rows, too_much_written};
 
+use crate::ResultSet;
 use crate::command::{CopyFormat, CopyFrom};
 use crate::engine::Engine;
+use crate::flow::Flows;
 use crate::parameter;
 use crate::read::Reading;
+use crate::session::Outcome;
 use crate::settings::Settings;
+
+/// The rows of a flow that are converted at once take about this much memory.
+const PART_BYTES: usize = 8 << 20;
+/// How often a statement reads its rows, if a fault takes their version away midway.
+const TRIES: usize = 5;
+const VERSION_LOST: &str = "40001";
 
 /// A COPY FROM STDIN whose rows have yet to come.
 pub(crate) struct CopyIn {
@@ -36,65 +47,133 @@ impl CopyIn {
     }
 }
 
-/// Runs an INSERT, UPDATE, DELETE or TRUNCATE, and returns its tag.
+/// Runs an INSERT, UPDATE, DELETE or TRUNCATE.
 pub(crate) async fn run(
     statement: &ast::Statement,
     changes: &Changes,
     reading: Reading,
     settings: &Settings,
     engine: &Engine,
-) -> Result<String, SqlError> {
+) -> Result<Outcome, SqlError> {
     let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
     let write = Arc::new(Write::new(draft.catalog(), statement)?);
     let mut writer = changes.writer(&draft, &write.stream)?;
-    let zone = settings.zone();
-    Ok(match &write.query {
-        None => {
-            let (_, batch) = zone.bind(|| insert_rows(draft.catalog(), statement))?;
-            let tag = format!("INSERT 0 {}", batch.num_rows());
-            writer.add(&[batch])?;
-            tag
-        }
-        Some(query) => {
-            let note = |plan: &Query| {
-                for source in plan.sources() {
-                    match source {
-                        Source::View(rows) => writer.note_read(&draft, &rows.view),
-                        Source::Aggregation(it) => writer.note_read(&draft, &it.rows.view),
-                        Source::Table(_) => {}
-                    }
+    let Some(query) = &write.query else {
+        let (_, batch) = (settings.zone()).bind(|| insert_rows(draft.catalog(), statement))?;
+        let (count, batches) = (batch.num_rows(), [batch]);
+        writer.add(&batches)?;
+        return outcome(statement, &write, &batches, count);
+    };
+    let mut tries_left = TRIES;
+    let made = loop {
+        let note = |plan: &Query| {
+            for source in plan.sources() {
+                match source {
+                    Source::View(rows) => writer.note_read(&draft, &rows.view),
+                    Source::Aggregation(it) => writer.note_read(&draft, &it.rows.view),
+                    Source::Table(_) => {}
                 }
-            };
-            let found = reading.select_noting(query, settings, engine, note).await?;
-            let own = write.clone();
-            let convert = async move {
-                let found = found;
-                let mut records = zone.bind(|| own.records(&found.columns, found.rows))?;
-                Ok((records.batches.take()?, records.tag, records.new_keys))
-            };
-            let (batches, tag, new_keys) = engine.apart(convert).await?;
-            // This comes first, or the statement would find the keys that it has written itself.
-            if !new_keys.is_empty() {
-                writer.hold(batches.iter().map(|it| it.get_array_memory_size()).sum())?;
-                let query = write.keys_query()?;
-                let keys = tokio::select! {
-                    biased;
-                    error = writer.evicted() => return Err(error),
-                    keys = reading.select(&query, settings, engine) => keys?,
-                };
-                let check = async move {
-                    let keys = keys;
-                    write.check_keys(&new_keys, &keys.rows)
-                };
-                engine.apart(check).await?;
             }
-            match statement {
-                ast::Statement::Insert(_) => writer.add(&batches)?,
-                _ => writer.overwrite(&batches)?,
-            }
-            tag
+        };
+        let flows = match write.takes_parts() {
+            true => Flows::IfPossible,
+            false => Flows::Never,
+        };
+        let found = reading.select_noting(query, settings, engine, flows, note);
+        let found = found.await?;
+        let may_retry = found.flow.is_some() && tries_left > 1;
+        match convert(found, &write, &writer, settings, engine).await {
+            Err(error) if error.code == VERSION_LOST && may_retry => tries_left -= 1,
+            made => break made?,
         }
-    })
+    };
+    // This comes first, or the statement would find the keys that it has written itself.
+    if !made.new_keys.is_empty() {
+        let query = write.keys_query()?;
+        let keys = tokio::select! {
+            biased;
+            error = writer.evicted() => return Err(error),
+            keys = reading.select(&query, settings, engine) => keys?,
+        };
+        let (write, new_keys) = (write.clone(), made.new_keys);
+        let check = async move {
+            let keys = keys;
+            write.check_keys(&new_keys, &keys.rows)
+        };
+        engine.apart(check).await?;
+    }
+    match statement {
+        ast::Statement::Insert(_) => writer.add(&made.batches)?,
+        _ => writer.overwrite(&made.batches)?,
+    }
+    outcome(statement, &write, &made.batches, made.count)
+}
+
+fn outcome(
+    statement: &ast::Statement,
+    write: &Write,
+    batches: &[RecordBatch],
+    count: usize,
+) -> Result<Outcome, SqlError> {
+    if !Write::returns_rows(statement) {
+        return Ok(Outcome::Done(write.tag(count)));
+    }
+    let rows = ResultSet::uncounted(write.returned_columns(), write.returned_rows(batches)?);
+    Ok(Outcome::Returned(rows, write.verb()))
+}
+
+/// The columns of a statement's RETURNING.
+pub(crate) async fn describe(
+    statement: &ast::Statement,
+    changes: &Changes,
+) -> Result<Vec<Column>, SqlError> {
+    let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
+    Ok(Write::new(draft.catalog(), statement)?.returned_columns())
+}
+
+/// The records of a statement, before its transaction has them.
+#[derive(Default)]
+struct Made {
+    batches: Vec<RecordBatch>,
+    count: usize,
+    new_keys: BTreeSet<Row>,
+}
+
+/// Turns the rows of a statement's query into records. A row takes many times the memory of its record,
+/// so those of a flow are converted as they come.
+async fn convert(
+    mut found: ResultSet,
+    write: &Arc<Write>,
+    writer: &Writer,
+    settings: &Settings,
+    engine: &Engine,
+) -> Result<Made, SqlError> {
+    let (mut made, mut bytes) = (Made::default(), 0);
+    // With a flow there are none, but the columns' types are checked all the same.
+    let mut rows = std::mem::take(&mut found.rows);
+    loop {
+        let (write, columns, zone) = (write.clone(), found.columns.clone(), settings.zone());
+        let part = async move {
+            let mut records = zone.bind(|| write.records(&columns, rows))?;
+            Ok((records.batches.take()?, records.count, records.new_keys))
+        };
+        let (batches, count, mut new_keys) = engine.apart(part).await?;
+        bytes += batches.iter().map(batch_bytes).sum::<usize>();
+        if bytes > MAX_WRITTEN_BYTES {
+            return Err(too_much_written());
+        }
+        writer.hold(bytes)?;
+        made.batches.extend(batches);
+        made.count += count;
+        made.new_keys.append(&mut new_keys);
+        rows = match &mut found.flow {
+            Some(flow) => flow.take_part(PART_BYTES).await?,
+            None => Vec::new(),
+        };
+        if rows.is_empty() {
+            return Ok(made);
+        }
+    }
 }
 
 /// The parameters whose types follow from their places, by position.

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::gateways::{answer, invalid};
+use crate::gateways::{GONE, answer, invalid};
 use crate::link::{ANSWER_TIMEOUT, IDLE_LIFETIME, Link};
 use crate::{Answer, Error, Gateways, lock};
 
@@ -165,6 +165,7 @@ impl Channel {
         );
         let request =
             (self.gateways).request(&link, &path, &self.media_type, StreamBody::new(body))?;
+        let gateways = self.gateways.clone();
         tokio::spawn(async move {
             let talk = async {
                 let (response, _driver) = link.begin(request).await?;
@@ -173,6 +174,7 @@ impl Channel {
             let end = tokio::select! {
                 end = talk => end,
                 () = connection.overdue() => Err(io::ErrorKind::TimedOut.into()),
+                () = gateways.until_abandoned(index) => Err(io::Error::other(GONE)),
             };
             if connection.end(end.as_ref().cloned().map_err(ToString::to_string)) {
                 link.note_answer(end.is_ok_and(|it| !it.status.is_server_error()));
@@ -208,6 +210,7 @@ impl Connection {
         }
         let (mut text, mut answered, mut affinities) = (Vec::new(), 0, HashMap::new());
         while let Some(frame) = body.frame().await {
+            link.hear();
             text.extend(
                 frame
                     .map_err(io::Error::other)?

@@ -20,6 +20,7 @@ use crate::{Error, lock};
 /// Producers whose numbers in this header are close share a partition of the log.
 const AFFINITY: &str = "skewproof-affinity";
 const MAX_AFFINITIES: usize = 1 << 20;
+pub(crate) const GONE: &str = "it has fallen silent";
 
 /// Encoded records, numbered from `sequence` within (stream, producer).
 pub struct Batch<'a> {
@@ -92,7 +93,11 @@ impl Gateways {
 
     /// Makes one attempt. Fails only if no retry could help.
     pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
-        Ok(self.attempt(batch, "").await?.0)
+        let route = self.route(batch.stream, batch.producer);
+        tokio::select! {
+            outcome = self.attempt_by(route, batch, "") => Ok(outcome?.0),
+            () = self.until_abandoned(route.link) => Ok(self.link(route.link).unanswered(GONE)),
+        }
     }
 
     /// The same, and with [`Answer::Saved`] also how many of the records were discarded, because their
@@ -114,6 +119,15 @@ impl Gateways {
         options: &str,
     ) -> Result<(Answer, Bytes), Error> {
         let route = self.route(batch.stream, batch.producer);
+        self.attempt_by(route, batch, options).await
+    }
+
+    async fn attempt_by(
+        &self,
+        route: Route,
+        batch: &Batch<'_>,
+        options: &str,
+    ) -> Result<(Answer, Bytes), Error> {
         let path = format!(
             "/v1/streams/{}/records?producer={}&sequence={}{options}",
             utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
@@ -128,6 +142,16 @@ impl Gateways {
         match response {
             Ok(it) => Ok((answer(batch.stream, batch.sequence, &it)?, it.into_body())),
             Err(why) => Ok((link.unanswered(why), Bytes::new())),
+        }
+    }
+
+    /// Returns once this gateway seems to be gone, if there is another that could take its batches.
+    pub(crate) async fn until_abandoned(&self, index: usize) {
+        loop {
+            self.links[index].until_gone().await;
+            if !self.links.iter().all(|link| link.is_in_doubt()) {
+                return;
+            }
         }
     }
 

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::json;
-use skewproof_producer::{Batch, Error, Gateways, Producer};
+use skewproof_producer::{Answer, Batch, Channel, Error, Gateways, Producer};
 
 #[derive(Clone, Debug, PartialEq)]
 struct Heard {
@@ -141,5 +141,50 @@ async fn a_producer_keeps_to_its_gateway_except_while_that_fails() -> Result<()>
         assert!(Instant::now() < deadline, "it never went back");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    Ok(())
+}
+
+fn empty() -> Batch<'static> {
+    Batch {
+        stream: "s",
+        producer: "p",
+        sequence: 0,
+        media_type: "text/csv",
+        body: bytes::Bytes::new(),
+    }
+}
+
+/// The gateway at `address`, which gets the first batch, and one that works.
+async fn beside_a_sound_one(address: std::net::SocketAddr) -> Result<Arc<Gateways>> {
+    let (other, _) = fickle(Arc::new(AtomicBool::new(true))).await?;
+    Ok(Gateways::new(vec![format!("http://{address}"), other], None)?.into())
+}
+
+#[tokio::test]
+async fn batches_are_taken_back_from_a_gateway_that_answers_nothing() -> Result<()> {
+    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let is_taken_back = |it| matches!(it, Answer::Unknown(why) if why.ends_with("fallen silent"));
+
+    let gateways = beside_a_sound_one(silent.local_addr()?).await?;
+    assert!(is_taken_back(gateways.post(&empty()).await?));
+    assert!(matches!(gateways.post(&empty()).await?, Answer::Saved));
+
+    let gateways = beside_a_sound_one(silent.local_addr()?).await?;
+    let channel = Channel::new(gateways, "p", "text/csv", Duration::ZERO);
+    assert!(is_taken_back(channel.send("s", 0, b"").await?));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_batch_stays_with_a_gateway_that_is_only_slow() -> Result<()> {
+    let asked = Arc::new(tokio::sync::Semaphore::new(0));
+    let answer = async move |method: Method| match method {
+        Method::POST => drop(asked.acquire_many(3).await),
+        _ => asked.add_permits(1),
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let gateways = beside_a_sound_one(listener.local_addr()?).await?;
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    assert!(matches!(gateways.post(&empty()).await?, Answer::Saved));
     Ok(())
 }

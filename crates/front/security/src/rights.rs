@@ -18,6 +18,9 @@ pub struct Rights {
     /// Read, and create views within this quota. The user may change and drop only those.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub create_views: Option<ViewQuota>,
+    /// Create sinks to these URLs and topics. Each may end with `*`.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub sink_to: BTreeSet<String>,
     /// Do anything.
     pub administer: bool,
     /// The most connections to one gateway. By default it is a quarter of the gateway's limit.

@@ -64,6 +64,31 @@ impl Columns for GroupRow {
     }
 }
 
+/// What HAVING and the outputs read: a group's keys, and then its aggregates.
+struct Inputs<'a> {
+    key: &'a [Value],
+    aggregates: GroupRow,
+}
+
+impl Columns for Inputs<'_> {
+    #[inline]
+    fn column(&self, index: usize) -> Result<Value, SqlError> {
+        match index.checked_sub(self.key.len()) {
+            None => Ok(self.key[index].clone()),
+            Some(aggregate) => self.aggregates.column(aggregate),
+        }
+    }
+
+    #[inline]
+    fn lend(&self, index: usize) -> Option<&Value> {
+        match index.checked_sub(self.key.len()) {
+            None => self.key.get(index),
+            Some(_) if !self.aggregates.overflows.is_empty() => None,
+            Some(aggregate) => self.aggregates.values.get(aggregate),
+        }
+    }
+}
+
 impl Group {
     /// The row that a reader gets for this complete group, or `None` if the group is empty, HAVING
     /// rejects it, or it is skipped. `key` holds the GROUP BY keys. Under [`OnError::Fail`], the
@@ -102,11 +127,11 @@ impl Group {
             (Shape::Bag, count) => count,
             _ => 1,
         };
-        let mut inputs = GroupRow::with_capacity(key.len() + view.aggregates.len(), copies);
-        inputs.values.extend_from_slice(key);
+        let mut aggregates = GroupRow::with_capacity(view.aggregates.len(), copies);
         for index in 0..view.aggregates.len() {
-            inputs.push(self.aggregate(view, index))?;
+            aggregates.push(self.aggregate(view, index))?;
         }
+        let inputs = Inputs { key, aggregates };
         if let Some(having) = &view.having
             && !having.eval_in(&inputs)?.is_true()
         {

@@ -16,6 +16,7 @@ use crate::{Consumer, Executor, Flow};
 const ACCUMULATOR_BYTES: usize = size_of::<Accumulator>() + 64;
 
 /// What one measure knows of the rows that it has been given.
+#[derive(Clone)]
 pub(crate) struct Accumulator {
     /// The arguments that have been counted, if the measure is DISTINCT.
     #[expect(clippy::box_collection, reason = "most accumulators have none")]
@@ -23,6 +24,7 @@ pub(crate) struct Accumulator {
     contents: Contents,
 }
 
+#[derive(Clone)]
 enum Contents {
     Exact(State),
     /// The sum so far, and how many values it has.

@@ -20,6 +20,7 @@ mod memory;
 mod operators;
 mod series;
 mod sort;
+mod stretch;
 mod variance;
 mod window;
 
@@ -35,7 +36,7 @@ use join::HashTable;
 use memory::Reservation;
 pub use memory::{Budget, Held, MemoryPool, rows_bytes};
 pub use sort::order_inputs;
-pub use window::window_rows;
+pub use stretch::{Prefix, window_rows};
 
 /// How many rows or expressions are handled between calls of `pause`.
 const STEPS_PER_PAUSE: u32 = 32;

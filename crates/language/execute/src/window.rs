@@ -8,15 +8,16 @@ use std::ops::Range;
 use skewproof_query::plan::{
     ColumnId, Frame, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
 };
-use skewproof_query::{Expr, Row, SortKey, SqlError, Value};
+use skewproof_query::{Expr, SortKey, SqlError, Value};
 
 use crate::accumulator::Accumulator;
 
 use crate::sort::Sorted;
-use crate::{Budget, Consumer, Executor, Flow, MemoryPool};
+use crate::stretch::Total;
+use crate::{Consumer, Executor, Flow};
 
 /// The rows of one partition, in order.
-struct Partition<'p, 'a> {
+pub(crate) struct Partition<'p, 'a> {
     executor: &'p Executor<'a>,
     order: &'p [SortKey],
     carried: &'p [ColumnId],
@@ -25,60 +26,12 @@ struct Partition<'p, 'a> {
     group_of: Vec<usize>,
     /// The first row of each group of peers, and then the number of rows.
     group_starts: Vec<usize>,
+    /// How many rows and groups come before these, if they are only the end of a partition.
+    pub earlier: (usize, usize),
 }
 
 /// Takes the result of a call for a row. It may pass an error on, and so end the call.
 type Results<'r> = &'r mut dyn FnMut(usize, Result<Value, SqlError>) -> Result<(), SqlError>;
-
-/// Each of the `wanted` rows, followed by the results of the window's calls. `rows` are consecutive rows
-/// of one partition, in order. An error spoils only the row whose result it is.
-pub fn window_rows(
-    window: &Window,
-    rows: Vec<Row>,
-    wanted: Range<usize>,
-) -> Vec<Result<Row, SqlError>> {
-    let mut results = Vec::from_iter(rows[wanted.clone()].iter().cloned().map(Ok));
-    if results.is_empty() {
-        return results;
-    }
-    let carried = Vec::from_iter(0..rows[0].len());
-    let sorted = |carried: Row| Sorted {
-        keys: window
-            .order
-            .iter()
-            .map(|key| key.expr.eval(&carried).unwrap_or_default())
-            .collect(),
-        carried,
-    };
-    let (rows, budget) = (
-        Vec::from_iter(rows.into_iter().map(sorted)),
-        Budget::new(MemoryPool::new(usize::MAX / 2)),
-    );
-    let executor = Executor::new(
-        &[],
-        &budget,
-        &|| {
-            skewproof_slice::spend(crate::STEPS_PER_PAUSE as usize);
-            Ok(())
-        },
-        vec![None; carried.len()],
-    );
-    let partition = Partition::new(&executor, &window.order, &carried, &rows);
-    for (_, call) in &window.calls {
-        let ended = partition.call(call, wanted.clone(), &mut |row, value| {
-            match (&mut results[row - wanted.start], value) {
-                (Ok(row), Ok(value)) => row.push(value),
-                (result @ Ok(_), Err(error)) => *result = Err(error),
-                (Err(_), _) => {}
-            }
-            Ok(())
-        });
-        if let Err(error) = ended {
-            results.fill(Err(error));
-        }
-    }
-    results
-}
 
 impl Executor<'_> {
     pub(crate) fn window(
@@ -99,7 +52,7 @@ impl Executor<'_> {
             let mut results = Vec::new();
             for (_, call) in &window.calls {
                 let mut values = vec![Value::Null; rows.len()];
-                partition.call(call, 0..rows.len(), &mut |row, value| {
+                partition.call(call, None, 0..rows.len(), &mut |row, value| {
                     values[row] = value?;
                     memory.add_value(&values[row])
                 })?;
@@ -118,7 +71,7 @@ impl Executor<'_> {
 }
 
 impl<'p, 'a> Partition<'p, 'a> {
-    fn new(
+    pub fn new(
         executor: &'p Executor<'a>,
         order: &'p [SortKey],
         carried: &'p [ColumnId],
@@ -136,19 +89,38 @@ impl<'p, 'a> Partition<'p, 'a> {
             rows,
             group_of,
             group_starts,
+            earlier: (0, 0),
         }
     }
 
-    /// Computes the call for each of the `wanted` rows.
-    fn call(
+    /// How many rows it has, and how many groups of peers.
+    pub fn size(&self) -> (usize, usize) {
+        (self.rows.len(), self.group_starts.len() - 1)
+    }
+
+    /// The aggregate of the `earlier` rows and all of its own.
+    pub fn total(&self, measure: &Measure, earlier: Option<&Total>) -> Total {
+        let ((mut accumulator, added), mut held) =
+            (start(measure, earlier), self.executor.budget.reserve());
+        let add = |row: &Sorted| {
+            self.executor.load(self.carried, &row.carried)?;
+            (self.executor).accumulate(&mut accumulator, measure, &mut held)
+        };
+        let added = added.and_then(|()| self.rows.iter().try_for_each(add));
+        (accumulator, added)
+    }
+
+    /// Computes the call for each of the `wanted` rows. An aggregate starts from that of the `earlier` ones.
+    pub fn call(
         &self,
         call: &WindowCall,
+        earlier: Option<&Total>,
         mut wanted: Range<usize>,
         results: Results,
     ) -> Result<(), SqlError> {
         match &call.function {
             WindowFunction::Aggregate(measure) => {
-                self.aggregate(measure, &call.frame, wanted, results)
+                self.aggregate(measure, earlier, &call.frame, wanted, results)
             }
             WindowFunction::LastMarked { value, marker } => {
                 let mut last = Value::Null;
@@ -175,9 +147,9 @@ impl<'p, 'a> Partition<'p, 'a> {
         let count = |count: usize| Value::Int(count as i64);
         let at = |expr, row: Option<usize>| row.map_or(Ok(Value::Null), |row| self.eval(expr, row));
         Ok(match &call.function {
-            WindowFunction::RowNumber => count(row + 1),
-            WindowFunction::Rank => count(peers.start + 1),
-            WindowFunction::DenseRank => count(group + 1),
+            WindowFunction::RowNumber => count(self.earlier.0 + row + 1),
+            WindowFunction::Rank => count(self.earlier.0 + peers.start + 1),
+            WindowFunction::DenseRank => count(self.earlier.1 + group + 1),
             WindowFunction::PercentRank => {
                 Value::Double(peers.start as f64 / (rows - 1).max(1) as f64)
             }
@@ -221,6 +193,7 @@ impl<'p, 'a> Partition<'p, 'a> {
     fn aggregate(
         &self,
         measure: &Measure,
+        earlier: Option<&Total>,
         frame: &Frame,
         wanted: Range<usize>,
         results: Results,
@@ -244,7 +217,7 @@ impl<'p, 'a> Partition<'p, 'a> {
                 Some(previous) if frame == covered => previous,
                 _ => {
                     if visited == 0 || frame.start > covered.start || frame.end < covered.end {
-                        (accumulator, added) = (Accumulator::new(measure), Ok(()));
+                        (accumulator, added) = start(measure, earlier);
                         covered = frame.start..frame.start;
                         held.shrink_to(0);
                     }
@@ -319,6 +292,10 @@ impl<'p, 'a> Partition<'p, 'a> {
             }
         }
     }
+}
+
+fn start(measure: &Measure, earlier: Option<&Total>) -> Total {
+    (earlier.cloned()).unwrap_or_else(|| (Accumulator::new(measure), Ok(())))
 }
 
 /// The bucket of `row` when `rows` are dealt into buckets as evenly as can be, the larger first.

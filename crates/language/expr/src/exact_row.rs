@@ -39,7 +39,8 @@ impl<R: AsRef<[Value]>> PartialOrd for ExactRow<R> {
 
 impl<R: AsRef<[Value]>> PartialEq for ExactRow<R> {
     fn eq(&self, other: &Self) -> bool {
-        self.cmp(other).is_eq()
+        let (left, right) = (self.0.as_ref(), other.0.as_ref());
+        left.len() == right.len() && left.iter().zip(right).all(|(a, b)| a.is_identical(b))
     }
 }
 

@@ -92,6 +92,27 @@ impl Interval {
     }
 }
 
+impl Interval {
+    /// Its text under `IntervalStyle = iso_8601`, such as `P1Y2DT3.5S`.
+    pub(crate) fn iso_8601(self) -> String {
+        let fields = |fields: &[(i64, char)]| {
+            let shown = fields.iter().filter(|(count, _)| *count != 0);
+            String::from_iter(shown.map(|(count, unit)| format!("{count}{unit}")))
+        };
+        let (months, micros) = (i64::from(self.months), self.micros);
+        let date = fields(&[
+            (months / 12, 'Y'),
+            (months % 12, 'M'),
+            (self.days.into(), 'D'),
+        ]);
+        let mut time = fields(&[(micros / HOUR, 'H'), (micros % HOUR / MINUTE, 'M')]);
+        if micros % MINUTE != 0 || (date.is_empty() && time.is_empty()) {
+            time += &format!("{}S", (micros % MINUTE) as f64 / SECOND as f64);
+        }
+        format!("P{date}{}{time}", if time.is_empty() { "" } else { "T" })
+    }
+}
+
 impl fmt::Display for Interval {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let fields = [

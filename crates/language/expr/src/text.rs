@@ -14,10 +14,12 @@ impl fmt::Display for Value {
         match self {
             Self::Null => f.write_str("NULL"),
             Self::Boolean(value) => f.write_str(if *value { "t" } else { "f" }),
-            Self::Int(value) => write!(f, "{value}"),
+            Self::Int(value) => f.write_str(itoa::Buffer::new().format(*value)),
             Self::Double(value) => write_double(f, *value),
             Self::Decimal { digits, scale } => {
-                write_decimal(f, *digits < 0, digits.unsigned_abs(), usize::from(*scale))
+                let mut buffer = itoa::Buffer::new();
+                let magnitude = buffer.format(digits.unsigned_abs());
+                write_digits(f, *digits < 0, magnitude, usize::from(*scale))
             }
             Self::LongDecimal(number) => number.fmt(f),
             Self::Text(text) => f.write_str(text),
@@ -32,6 +34,7 @@ impl fmt::Display for Value {
 
 impl Value {
     /// A value that displays as this one does when its type is `ty`. Only a REAL needs another.
+    #[inline]
     pub fn printed_as(&self, ty: Type) -> Cow<'_, Self> {
         match (self, ty) {
             (&Self::Double(real), Type::Real) if real.is_finite() => {
@@ -108,27 +111,53 @@ pub(crate) fn write_decimal(
     magnitude: impl fmt::Display,
     scale: usize,
 ) -> fmt::Result {
-    let padded = format!("{magnitude:0width$}", width = scale + 1);
-    let (whole, fraction) = padded.split_at(padded.len() - scale);
-    let sign = if is_negative { "-" } else { "" };
-    let point = if scale > 0 { "." } else { "" };
-    write!(f, "{sign}{whole}{point}{fraction}")
+    write_digits(f, is_negative, &magnitude.to_string(), scale)
+}
+
+fn write_digits(
+    f: &mut fmt::Formatter<'_>,
+    is_negative: bool,
+    digits: &str,
+    scale: usize,
+) -> fmt::Result {
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale));
+    if is_negative {
+        f.write_str("-")?;
+    }
+    f.write_str(if whole.is_empty() { "0" } else { whole })?;
+    if scale > 0 {
+        f.write_str(".")?;
+        (fraction.len()..scale).try_for_each(|_| f.write_str("0"))?;
+        f.write_str(fraction)?;
+    }
+    Ok(())
+}
+
+/// Writes the last digits of `number` over `places`. The formatting macros take five times as long.
+#[inline]
+fn fill(places: &mut [u8], mut number: u64) {
+    for place in places.iter_mut().rev() {
+        (*place, number) = (b'0' + (number % 10) as u8, number / 10);
+    }
+}
+
+fn write_ascii(f: &mut fmt::Formatter<'_>, text: &[u8]) -> fmt::Result {
+    f.write_str(str::from_utf8(text).map_err(|_| fmt::Error)?)
 }
 
 /// `hours:minutes:seconds`, with as much of the fraction as is not zero.
 pub(crate) fn write_clock(f: &mut fmt::Formatter<'_>, micros: u64) -> fmt::Result {
     let (seconds, fraction) = (micros / SECOND as u64, micros % SECOND as u64);
-    write!(
-        f,
-        "{:02}:{:02}:{:02}",
-        seconds / 3600,
-        seconds / 60 % 60,
-        seconds % 60
-    )?;
-    if fraction == 0 {
-        return Ok(());
+    let mut text = *b"00:00:00.000000";
+    if let hundreds @ 1.. = seconds / 360_000 {
+        write!(f, "{hundreds}")?;
     }
-    f.write_str(format!(".{fraction:06}").trim_end_matches('0'))
+    fill(&mut text[..2], seconds / 3600);
+    fill(&mut text[3..5], seconds / 60 % 60);
+    fill(&mut text[6..8], seconds % 60);
+    fill(&mut text[9..], fraction);
+    let last = text[9..].iter().rposition(|digit| *digit != b'0');
+    write_ascii(f, &text[..last.map_or(8, |last| 10 + last)])
 }
 
 /// An instant, in a zone that is `offset` microseconds east of UTC.
@@ -184,7 +213,14 @@ fn write_day(
         return f.write_str(if days < 0 { "-infinity" } else { "infinity" });
     };
     let (common_era, year) = date.year_ce();
-    write!(f, "{year:04}-{:02}-{:02}", date.month(), date.day())?;
+    let mut text = *b"0000-00-00";
+    if let myriads @ 1.. = year / 10_000 {
+        write!(f, "{myriads}")?;
+    }
+    fill(&mut text[..4], year.into());
+    fill(&mut text[5..7], date.month().into());
+    fill(&mut text[8..], date.day().into());
+    write_ascii(f, &text)?;
     time(f)?;
     f.write_str(if common_era { "" } else { " BC" })
 }

@@ -333,6 +333,10 @@ pub enum Declared {
     Varchar,
     /// A decimal's precision was written, and not worked out from an expression.
     Precision,
+    /// A text of the catalogs, or each text of an array, is a `name`.
+    Name,
+    /// An array of the catalogs is an `int2vector`.
+    Vector,
 }
 
 impl Column {

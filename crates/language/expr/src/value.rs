@@ -8,7 +8,7 @@ use std::cmp::Ordering;
 use std::hash::{BuildHasher, Hash, Hasher};
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, de};
 use skewproof_hash::Seed;
 
 use crate::{Interval, Numeric, Type};
@@ -36,7 +36,7 @@ pub enum Value {
         scale: u8,
     },
     /// A TEXT.
-    Text(Arc<str>),
+    Text(#[serde(deserialize_with = "shared_text")] Arc<str>),
     /// Days since 1970-01-01.
     Date(i32),
     /// Microseconds since 1970-01-01.
@@ -49,6 +49,26 @@ pub enum Value {
     LongDecimal(Arc<Numeric>),
     /// The items of an array, which all have one type or are NULL.
     Array(Arc<[Value]>),
+}
+
+/// Decodes a text with one allocation, where serde's own way takes two.
+fn shared_text<'a, D: Deserializer<'a>>(from: D) -> Result<Arc<str>, D::Error> {
+    struct Shared;
+
+    impl de::Visitor<'_> for Shared {
+        type Value = Arc<str>;
+
+        fn expecting(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+            f.write_str("a string")
+        }
+
+        #[inline]
+        fn visit_str<E>(self, text: &str) -> Result<Arc<str>, E> {
+            Ok(text.into())
+        }
+    }
+
+    from.deserialize_str(Shared)
 }
 
 /// The one double that stands for all those equal to `value`.
@@ -144,6 +164,7 @@ impl From<&str> for Value {
 }
 
 impl Ord for Value {
+    #[inline]
     fn cmp(&self, other: &Self) -> Ordering {
         match (self, other) {
             (Self::Int(a), Self::Int(b))
@@ -210,6 +231,7 @@ impl PartialEq for Value {
     fn eq(&self, other: &Self) -> bool {
         match (self, other) {
             (Self::Int(a), Self::Int(b)) => a == b,
+            (Self::Text(a), Self::Text(b)) => Arc::ptr_eq(a, b) || a == b,
             _ => self.cmp(other).is_eq(),
         }
     }

@@ -25,6 +25,8 @@ pub struct Past {
     pub slots: Vec<usize>,
     /// The columns that have been dropped, each with its slot.
     pub dropped: Vec<(usize, Column)>,
+    /// If it reads a topic: the names that its columns' fields had before, each after its slot. Oldest first.
+    pub renamed: Vec<(usize, String)>,
     /// For which of its records the routers have noted the greatest times.
     pub marks: Marks,
     /// If its retention has been made longer: records that were logged before this time may be gone.
@@ -60,6 +62,35 @@ impl Stream {
     /// How many slots have been given out.
     pub fn slots_used(&self) -> usize {
         self.columns.len() + self.past.dropped.len()
+    }
+
+    /// The earlier names of a column's field that can mean no other column, newest first.
+    pub fn former_names(&self, column: usize) -> impl Iterator<Item = &str> {
+        let slot = self.slot(column);
+        let own = self
+            .past
+            .renamed
+            .iter()
+            .rev()
+            .filter(move |it| it.0 == slot);
+        (own.map(|it| it.1.as_str())).filter(move |name| !self.has_named_another(slot, name))
+    }
+
+    /// A name that has meant both a renamed column and another one.
+    pub fn name_with_two_meanings(&self) -> Option<&str> {
+        self.past.renamed.iter().find_map(|(slot, former)| {
+            let names = [former.as_str(), &self.columns[self.column_in(*slot)?].name];
+            names
+                .into_iter()
+                .find(|it| self.has_named_another(*slot, it))
+        })
+    }
+
+    fn has_named_another(&self, slot: usize, name: &str) -> bool {
+        let current = (self.columns.iter().enumerate()).map(|(at, it)| (self.slot(at), &it.name));
+        let dropped = self.past.dropped.iter().map(|it| (it.0, &it.1.name));
+        let renamed = self.past.renamed.iter().map(|it| (it.0, &it.1));
+        (current.chain(dropped).chain(renamed)).any(|it| it.0 != slot && it.1 == name)
     }
 
     pub(crate) fn field(&self, column: usize) -> Field {

@@ -94,6 +94,22 @@ impl<'a> Kept<'a> {
         }
     }
 
+    /// Whether `condition` is one of its own, or lists all the values that one of those does.
+    fn implies(&self, condition: &Expr) -> bool {
+        let is_within = |wider: ColumnTest| {
+            let tests = self.conditions.iter().filter_map(ColumnTest::of);
+            let mut own = tests.filter(|it| it.column == wider.column);
+            own.any(|it| {
+                it.values()
+                    .is_some_and(|all| all.iter().all(|it| wider.accepts(it)))
+            })
+        };
+        self.conditions.contains(condition)
+            || ColumnTest::of(condition)
+                .filter(|it| it.values().is_some())
+                .is_some_and(is_within)
+    }
+
     fn variable_for(&self, expr: &Expr) -> Option<Variable> {
         let (variable, _) = self.bindings.iter().find(|(_, it)| it == expr)?;
         Some(*variable)
@@ -126,6 +142,12 @@ impl<'a> Kept<'a> {
         let is_added = |slot| (self.stream.slots_used()..usize::MAX - 1).contains(&slot);
         match (function, self.variable_for(expr)) {
             (Function::Latest, Some(variable)) => Some(Inherited::Variable(variable)),
+            // A key has one zero, and a row of failed records must have no extremes.
+            (Function::Min | Function::Max, Some(variable))
+                if !expr.ty().is_float() && self.fallible()[2].is_empty() =>
+            {
+                Some(Inherited::Variable(variable))
+            }
             (Function::Latest, None) if expr.columns().into_iter().all(is_added) => {
                 Some(Inherited::Null)
             }
@@ -154,18 +176,23 @@ impl<'a> Kept<'a> {
 impl View {
     /// For each of its logged aliases, how to get its rows from those that `donor` has saved.
     pub fn inheritance_from(&self, donor: &Self) -> Option<BTreeMap<usize, Bequest>> {
-        if self.semantics != donor.semantics || !self.lifted.is_empty() {
+        // A shared view's failed records are saved under its lifted keys.
+        let has_scopes = self.lifted.is_empty() || self.lifted_keys().eq(donor.lifted_keys());
+        if self.semantics != donor.semantics || !has_scopes {
             return None;
         }
         let logged = (0..self.aliases.len()).filter(|at| !self.aliases[*at].stream.is_signed);
-        let find = |own| (0..donor.aliases.len()).find_map(|other| self.bequest(own, donor, other));
+        let find = |own| {
+            let mut others =
+                (0..donor.aliases.len()).filter(|other| self.lifted.is_empty() || *other == own);
+            others.find_map(|other| self.bequest(own, donor, other))
+        };
         logged.map(|own| Some((own, find(own)?))).collect()
     }
 
     fn bequest(&self, own: usize, donor: &Self, alias: usize) -> Option<Bequest> {
         let (new, old) = (Kept::of(self, own), Kept::of(donor, alias));
-        if new.inputs != old.inputs || old.conditions.iter().any(|it| !new.conditions.contains(it))
-        {
+        if new.inputs != old.inputs || !old.conditions.iter().all(|it| new.implies(it)) {
             return None;
         }
         // A ranked view whose rows never leave has dropped all but its leaders.

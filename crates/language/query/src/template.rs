@@ -116,13 +116,11 @@ impl View {
         Some(shared)
     }
 
-    /// Whether `shared`, which is of this view's template, has all the aggregates that it needs.
+    /// Whether `shared`, which is of this view's template, has all the records and aggregates that it needs.
     pub fn can_be_read_from(&self, shared: &Self) -> bool {
-        !self.is_open()
-            || self
-                .aggregates
-                .iter()
-                .all(|it| shared.aggregates.contains(it))
+        let mut aggregates = self.aggregates.iter();
+        self.is_listed_in(shared)
+            && (!self.is_open() || aggregates.all(|it| shared.aggregates.contains(it)))
     }
 
     pub(crate) fn is_open(&self) -> bool {

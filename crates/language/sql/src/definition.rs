@@ -1,7 +1,7 @@
 //! The grammar of the statements that change the catalog.
 
 mod alter;
-mod table;
+pub(crate) mod table;
 
 use std::fmt;
 
@@ -12,8 +12,8 @@ use sqlparser::parser::{IsOptional, Parser};
 pub(crate) use self::alter::ColumnChange;
 use self::alter::alter;
 use crate::bind::Binder;
-use crate::tokens::Unparsed;
-use crate::tokens::parse_word;
+use crate::catalog::SinkStatement;
+use crate::tokens::{Unparsed, is_word, parse_word};
 use crate::topic::TopicOptions;
 use crate::{Column, SqlError, Table, Type, Value, syntax};
 
@@ -48,6 +48,7 @@ pub(crate) enum Definition {
     },
     View(ViewDefinition),
     PlainView(ViewDefinition),
+    Sink(SinkStatement),
     AlterView {
         name: String,
         if_exists: bool,
@@ -117,6 +118,8 @@ impl Definition {
         use Keyword::{ALTER, CREATE, DROP, MATERIALIZED, OR, REPLACE, STREAM, TABLE, VIEW};
         let definition = if parser.parse_keywords(&[CREATE, STREAM]) {
             stream(parser)
+        } else if SinkStatement::is_next(parser) {
+            SinkStatement::parse(parser).map(Self::Sink)
         } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
             view(parser, false).map(Self::View)
         } else if parser.parse_keywords(&[CREATE, OR, REPLACE, MATERIALIZED, VIEW]) {
@@ -164,8 +167,17 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
     if let Some(constraint) = constraints.first() {
         return Err(SqlError::unsupported(constraint).into());
     }
+    let options = parser.parse_options(Keyword::WITH)?;
+    Ok(stream_of((name, if_not_exists), &columns, options)?)
+}
+
+/// The definition of a stream with these parts.
+pub(crate) fn stream_of(
+    (name, if_not_exists): (String, bool),
+    columns: &[ast::ColumnDef],
+    mut options: Vec<ast::SqlOption>,
+) -> Result<Definition, SqlError> {
     syntax::refuse([(columns.is_empty(), "a stream without columns")])?;
-    let mut options = parser.parse_options(Keyword::WITH)?;
     let declared = Result::<Vec<_>, _>::from_iter(columns.iter().map(column))?;
     let topic = Box::new(TopicOptions::take_for_stream(&mut options, &declared)?);
     Ok(Definition::Stream {
@@ -173,7 +185,7 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
         topic,
         if_not_exists,
         columns: declared,
-        lengths: lengths(&columns),
+        lengths: lengths(columns),
         retention_micros: retention(&options)?,
         table: None,
     })
@@ -255,13 +267,27 @@ fn view(parser: &mut Parser, or_replace: bool) -> Result<ViewDefinition, Unparse
         .collect();
     let options = parser.parse_options(Keyword::WITH)?;
     parser.expect_keyword_is(Keyword::AS)?;
+    let query = parser.parse_query()?;
+    if parser.peek_keyword(Keyword::WITH) {
+        let is_next = |word| is_word(parser.peek_nth_token_ref(1), word);
+        syntax::refuse([
+            (
+                is_next("DATA") || is_next("NO"),
+                "WITH [NO] DATA after a view's query",
+            ),
+            (
+                ["CHECK", "LOCAL", "CASCADED"].into_iter().any(is_next),
+                "WITH CHECK OPTION",
+            ),
+        ])?;
+    }
     Ok(ViewDefinition {
         name,
         if_not_exists,
         or_replace,
         column_names,
         options,
-        query: parser.parse_query()?,
+        query,
     })
 }
 

@@ -31,8 +31,14 @@ impl Packing {
     /// Makes these values readable, and breaks ties by them. Of values that are equal but print
     /// differently, the least text comes first.
     pub fn carry(&mut self, values: &[Expr]) {
-        values.iter().for_each(|value| self.separate_by(value));
-        (values.iter()).for_each(|value| self.separate_by(&as_stored(value)));
+        self.carry_beside(&[], values);
+    }
+
+    /// The same in a group. Of a value that is one of its `keys`, only the sign is packed.
+    pub fn carry_beside(&mut self, keys: &[Expr], values: &[Expr]) {
+        let others = values.iter().filter(|value| !keys.contains(value));
+        others.clone().for_each(|value| self.separate_by(value));
+        others.for_each(|value| self.separate_by(&as_stored(value)));
         (values.iter().filter_map(zero_sign)).for_each(|sign| self.separate_by(&sign));
     }
 
@@ -72,9 +78,10 @@ impl Packing {
     /// Reads from `packed` a value that has been [carried](Self::carry).
     pub fn unpack(&self, packed: &Expr, value: &Expr) -> Expr {
         let stored = as_stored(value);
-        let index = self.position(&stored).unwrap_or(self.len());
-        let index = Expr::Literal(Value::Int(index as i64), Type::Int);
-        let field = Expr::Call(Operator::Unpack, vec![packed.clone(), index], stored.ty());
+        let field = self.position(&stored).map_or(value.clone(), |index| {
+            let index = Expr::Literal(Value::Int(index as i64), Type::Int);
+            Expr::Call(Operator::Unpack, vec![packed.clone(), index], stored.ty())
+        });
         match zero_sign(value) {
             Some(sign) => field.with_zero_sign(self.unpack(packed, &sign), 1),
             None => field.cast(value.ty()),

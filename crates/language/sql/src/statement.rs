@@ -24,6 +24,10 @@ pub enum Statement {
     Insert(Box<ast::Statement>),
     /// `COPY (SUBSCRIBE query) TO STDOUT`, or a bare `SUBSCRIBE query`, and its pace, which is zero for every version.
     Subscribe(Box<ast::Query>, Duration),
+    /// FETCH, with the cursor's name and the most rows to take.
+    Fetch(String, usize),
+    /// The same for MOVE.
+    Move(String, usize),
     /// Anything else, SELECT included.
     Other(Box<ast::Statement>),
 }
@@ -68,6 +72,12 @@ fn classify(text: &str, parser: &mut Parser) -> Result<Statement, Unparsed> {
             "an option of COPY (SUBSCRIBE ...)",
         )])?;
         Statement::Subscribe(query, every)
+    } else if parser.parse_keyword(Keyword::FETCH) {
+        cursor_step(parser).map(|(name, count)| Statement::Fetch(name, count))?
+    } else if parse_word(parser, "MOVE") {
+        cursor_step(parser).map(|(name, count)| Statement::Move(name, count))?
+    } else if parser.parse_keywords(&[Keyword::CREATE, Keyword::INDEX]) {
+        Statement::Other(Box::new(parser.parse_create_index(false)?.into()))
     } else if let Some(name) = unsupported::statement(parser) {
         return Err(SqlError::unsupported(name).into());
     } else {
@@ -76,6 +86,34 @@ fn classify(text: &str, parser: &mut Parser) -> Result<Statement, Unparsed> {
             other => Statement::Other(Box::new(other)),
         }
     })
+}
+
+/// What follows FETCH or MOVE. A cursor only moves forward, and a count of 0 would ask for the current row again.
+fn cursor_step(parser: &mut Parser) -> Result<(String, usize), Unparsed> {
+    // The last word is the cursor's name, even if it could be a direction.
+    let has = |parser: &mut Parser, word| {
+        parser.peek_nth_token_ref(1).token != Token::EOF && parse_word(parser, word)
+    };
+    let refusal = || SqlError::unsupported("moving a cursor other than forward");
+    let others = ["PRIOR", "FIRST", "LAST", "ABSOLUTE", "RELATIVE", "BACKWARD"];
+    if others.into_iter().any(|word| has(parser, word)) {
+        return Err(refusal().into());
+    }
+    let mut count = 1;
+    if !has(parser, "NEXT") {
+        has(parser, "FORWARD");
+        count = match parser.peek_token().token {
+            Token::Number(..) => parser.parse_literal_uint()? as usize,
+            Token::Minus => 0,
+            _ if has(parser, "ALL") => usize::MAX,
+            _ => 1,
+        };
+    }
+    if count == 0 {
+        return Err(refusal().into());
+    }
+    let _ = parser.parse_one_of_keywords(&[Keyword::FROM, Keyword::IN]);
+    Ok((syntax::name(&parser.parse_identifier()?), count))
 }
 
 fn explained(parser: &mut Parser) -> Result<Explained, Unparsed> {

@@ -23,7 +23,7 @@ impl Source<'_> {
     ) -> Result<T, SqlError> {
         limits::check_tokens(&self.tokens)?;
         check_spellings(&self.tokens)?;
-        mark_as_of_joins(&mut self.tokens);
+        self.tokens = crate::respell::respelled(self.tokens)?;
         contain(|| {
             let dialect = Corrected::new(self.tokens.len());
             let mut parser = Parser::new(&dialect)
@@ -35,20 +35,6 @@ impl Source<'_> {
                 next => (parser.expected_ref("end of statement", next)).map_err(parser_error),
             }
         })
-    }
-}
-
-/// The parser knows only another spelling of `ASOF JOIN`. But it lets `GLOBAL` precede any join, which
-/// means nothing here, and so stands for `ASOF` in a tree.
-fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
-    for at in 1..tokens.len() {
-        if is_word(&tokens[at - 1], "asof")
-            && ["join", "inner", "left", "right", "full"]
-                .iter()
-                .any(|it| is_word(&tokens[at], it))
-        {
-            tokens[at - 1].token = Token::make_keyword("GLOBAL");
-        }
     }
 }
 

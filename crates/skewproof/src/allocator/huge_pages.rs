@@ -1,10 +1,12 @@
-//! Gives huge pages only to memory that is nearly all in use.
+//! Gives huge pages only to a process that has grown large.
 //!
 //! A join's tables are far larger than the processor can map with small pages. But mimalloc gives each
 //! thread up to 4 MiB for each size of block, and touching one block of a huge page makes all of it
-//! resident. So memory starts in small pages, and each range that has filled is *collapsed* into a huge one.
+//! resident. So a process starts with small pages, and takes huge ones once that waste hardly counts.
+//! What it has by then is left to the kernel: collapsing it ourselves would stop every page fault of the
+//! process during the copy (see journal/stages-of-staleness.md).
 //!
-//! That needs Linux 6.1. Setting `MIMALLOC_ALLOW_THP` leaves the choice to mimalloc instead.
+//! Setting `MIMALLOC_ALLOW_THP` leaves the choice to mimalloc instead.
 
 #![allow(unsafe_code)]
 
@@ -16,12 +18,11 @@ use super::mi_option_set_default;
 
 /// `mi_option_allow_thp`, which the library's bindings do not name.
 const ALLOW_THP: std::ffi::c_int = 43;
-const HUGE_BYTES: usize = 2 << 20;
 /// mimalloc's arenas are at least this large, and no stack is.
 const MIN_ARENA_BYTES: usize = 128 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// A pass waits for this many page faults, and for one more for each huge page that it would look at.
-const FAULTS_BETWEEN_PASSES: usize = 1024;
+/// Huge pages waste about a sixth of this.
+const LARGE_BYTES_A_THREAD: usize = 128 << 20;
 
 // SAFETY: this is mimalloc's declaration, and it may be called at any time.
 unsafe extern "C" {
@@ -40,31 +41,29 @@ static START_WITH_SMALL_PAGES: extern "C" fn() = {
     start
 };
 
-/// Starts a thread that collapses the process's memory as it fills.
-pub fn collapse_as_memory_fills() -> std::io::Result<()> {
-    let keep_collapsing = || {
-        let mut due = FAULTS_BETWEEN_PASSES;
+/// Starts a thread that asks for huge pages while the process is large for so many busy `threads`.
+pub fn take_once_large(threads: usize) -> std::io::Result<()> {
+    let keep_looking = move || {
+        let mut advised = Vec::new();
         loop {
             std::thread::sleep(LOOK_INTERVAL);
-            if page_faults() >= due {
-                let full: usize = arenas().into_iter().map(collapse_full_ranges).sum();
-                due = page_faults() + FAULTS_BETWEEN_PASSES + full;
+            if resident_bytes().is_some_and(|bytes| bytes >= threads * LARGE_BYTES_A_THREAD) {
+                let all = arenas();
+                (all.iter().filter(|it| !advised.contains(*it))).for_each(advise);
+                advised = all;
             }
         }
     };
     if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
-        (std::thread::Builder::new().name("huge-pages".into())).spawn(keep_collapsing)?;
+        (std::thread::Builder::new().name("huge-pages".into())).spawn(keep_looking)?;
     }
     Ok(())
 }
 
-fn page_faults() -> usize {
-    // SAFETY: the structure is plain numbers, and the call only fills it in.
-    unsafe {
-        let mut usage = std::mem::zeroed();
-        libc::getrusage(libc::RUSAGE_SELF, &mut usage);
-        usage.ru_minflt as usize
-    }
+fn resident_bytes() -> Option<usize> {
+    let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let pages: usize = counts.split_whitespace().nth(1)?.parse().ok()?;
+    Some(pages * rustix::param::page_size())
 }
 
 /// The large mappings that no file backs.
@@ -81,24 +80,9 @@ fn arenas() -> Vec<Range<usize>> {
     maps.lines().filter_map(arena).collect()
 }
 
-/// Returns how many ranges were full enough.
-fn collapse_full_ranges(arena: Range<usize>) -> usize {
-    let mut pages = vec![0_u8; HUGE_BYTES / rustix::param::page_size()];
-    let collapse_if_full = |number: &usize| {
-        let start = (number * HUGE_BYTES) as *mut c_void;
-        // SAFETY: `pages` has a byte for each page of the range. Neither call changes what memory holds,
-        // and both fail harmlessly if the range is no longer mapped.
-        unsafe {
-            let is_full = libc::mincore(start, HUGE_BYTES, pages.as_mut_ptr()) == 0
-                && 8 * pages.iter().filter(|it| **it & 1 == 1).count() >= 7 * pages.len();
-            if is_full {
-                libc::madvise(start, HUGE_BYTES, libc::MADV_COLLAPSE);
-            }
-            is_full
-        }
-    };
-    let ranges = arena.start.div_ceil(HUGE_BYTES)..arena.end / HUGE_BYTES;
-    ranges.filter(collapse_if_full).count()
+fn advise(arena: &Range<usize>) {
+    // SAFETY: the call does not change what memory holds, and fails harmlessly if it is no longer mapped.
+    unsafe { libc::madvise(arena.start as *mut c_void, arena.len(), libc::MADV_HUGEPAGE) };
 }
 
 #[cfg(test)]
@@ -107,10 +91,14 @@ mod tests {
 
     #[test]
     fn the_memory_that_has_been_filled_is_found_and_keeps_its_contents() {
-        let filled = std::hint::black_box(vec![7_u8; 16 * HUGE_BYTES]);
-        let all: usize = arenas().iter().map(|it| it.len() / HUGE_BYTES).sum();
-        let full: usize = arenas().into_iter().map(collapse_full_ranges).sum();
-        assert!((15..all / 2).contains(&full), "{full} of {all}");
+        let filled = std::hint::black_box(vec![7_u8; 32 << 20]);
+        assert!(resident_bytes() >= Some(filled.len()));
+        assert!(
+            arenas()
+                .iter()
+                .any(|it| it.contains(&filled.as_ptr().addr()))
+        );
+        arenas().iter().for_each(advise);
         assert!(filled.iter().all(|byte| *byte == 7));
     }
 }

@@ -22,7 +22,11 @@ struct Counting;
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
-        unsafe { MiMalloc.alloc(layout) }
+        match layout.align() <= align_of::<usize>() {
+            // Every block is aligned to a word, and this way to one is shorter.
+            true => mi_malloc(layout.size()),
+            false => unsafe { MiMalloc.alloc(layout) },
+        }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
@@ -55,6 +59,7 @@ const LOAD_CHECK: Duration = Duration::from_millis(50);
 // SAFETY: these are mimalloc's declarations, and it ignores an option that it does not know.
 unsafe extern "C" {
     safe fn mi_option_set_default(option: c_int, value: c_long);
+    safe fn mi_malloc(size: usize) -> *mut u8;
     safe fn mi_collect(force: bool);
     #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::Blob;
+use crate::format::Shards;
 
 /// The address of some saved bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -34,7 +35,7 @@ struct Flat {
     version: u64,
     id: u64,
     length: u64,
-    data_shards: u32,
+    data_shards: Shards,
     checksum: u32,
     #[serde(default)]
     part: Option<Part>,
@@ -44,6 +45,11 @@ impl Extent {
     /// Its size in the store, without parity.
     pub fn bytes(&self) -> u64 {
         self.part.map_or(self.blob.bytes(), |part| part.bytes)
+    }
+
+    /// The CRC-32 of its bytes.
+    pub fn checksum(&self) -> u32 {
+        self.part.map_or(self.blob.checksum, |part| part.crc)
     }
 
     /// A value as the content of an extent: encoded with postcard, and compressed as one LZ4 block.
@@ -84,7 +90,7 @@ impl From<Flat> for Extent {
             version: it.version,
             id: it.id,
             length: it.length,
-            data_shards: it.data_shards,
+            shards: it.data_shards,
             checksum: it.checksum,
         };
         let part = it.part;
@@ -98,7 +104,7 @@ impl From<Extent> for Flat {
             version: blob.version,
             id: blob.id,
             length: blob.length,
-            data_shards: blob.data_shards,
+            data_shards: blob.shards,
             checksum: blob.checksum,
             part,
         }

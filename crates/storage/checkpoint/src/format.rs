@@ -2,8 +2,8 @@
 //!
 //! A value is encoded with postcard and compressed as an LZ4 frame. Those bytes, or the extents of a pack,
 //! are cut into *data shards* of equal length, the last padded with zeros. Each run of up to [`STRIPE_WIDTH`] data
-//! shards is followed by a *parity shard*, their XOR, and together they are a *stripe*. Any one
-//! shard of a stripe is the XOR of the others. A small blob has one data shard, so its parity is
+//! shards is followed by one or two *parity shards* (see `parity.rs`), and together they are a *stripe*.
+//! A small blob has one data shard, so its parity is
 //! simply a second copy; a large blob pays an eighth.
 //!
 //! Parity never spans blobs. Successive checkpoints share blobs, and each can be deleted alone.
@@ -27,13 +27,34 @@ use lz4_flex::frame::{BlockSize, FrameDecoder, FrameEncoder, FrameInfo};
 use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::BlobName;
+use crate::{BlobName, parity};
 
 /// Raised whenever the meaning of stored bytes changes, including the encoding of any value that
 /// is saved. It has nothing to do with the format of messages or of the log.
 pub(crate) const FORMAT: u8 = 1;
-/// The most data shards that share one parity shard.
+/// The most data shards in a stripe.
 const STRIPE_WIDTH: u32 = 8;
+
+/// How many data shards a blob has. The highest bit says that each stripe has two parity shards.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(transparent)]
+pub(crate) struct Shards(u32);
+
+impl Shards {
+    pub fn new(data: u64, parity: u32) -> Self {
+        let data = i32::try_from(data).expect("no value in memory is that large");
+        Self(data.cast_unsigned() | (parity - 1) << 31)
+    }
+
+    fn data(self) -> u32 {
+        self.0 << 1 >> 1
+    }
+
+    /// How many shards a stripe can lose.
+    pub fn parity(self) -> usize {
+        1 + (self.0 >> 31) as usize
+    }
+}
 
 /// The address of a saved value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -43,7 +64,8 @@ pub struct Blob {
     /// Tells it from all other blobs of that version.
     pub(crate) id: u64,
     pub(crate) length: u64,
-    pub(crate) data_shards: u32,
+    #[serde(rename = "data_shards")]
+    pub(crate) shards: Shards,
     /// The CRC-32 of all its compressed bytes.
     pub(crate) checksum: u32,
 }
@@ -67,7 +89,7 @@ impl Blob {
         (self.version, self.id)
     }
 
-    /// The names of each stripe's objects. The last of a stripe is its parity.
+    /// The names of each stripe's objects. A stripe ends with its parity.
     pub(crate) fn stripes(self) -> impl Iterator<Item = Vec<String>> + Send {
         let name = move |place| shard_name(self.name(), place);
         (self.stripe_numbers()).map(move |stripe| self.shards_in(stripe).map(name).collect())
@@ -79,12 +101,12 @@ impl Blob {
     }
 
     fn stripe_numbers(self) -> std::ops::Range<u32> {
-        0..self.data_shards.div_ceil(STRIPE_WIDTH)
+        0..self.shards.data().div_ceil(STRIPE_WIDTH)
     }
 
     fn shards_in(self, stripe: u32) -> impl Iterator<Item = ShardPlace> {
-        let width = STRIPE_WIDTH.min(self.data_shards - stripe * STRIPE_WIDTH);
-        (0..=width).map(move |place| (stripe, place))
+        let width = STRIPE_WIDTH.min(self.shards.data() - stripe * STRIPE_WIDTH);
+        (0..width + self.shards.parity() as u32).map(move |place| (stripe, place))
     }
 
     /// The objects that hold these of its bytes, and where each has them.
@@ -102,7 +124,7 @@ impl Blob {
     }
 
     pub(crate) fn shard_length(&self) -> u64 {
-        self.length.div_ceil(self.data_shards.max(1).into())
+        self.length.div_ceil(self.shards.data().max(1).into())
     }
 }
 
@@ -133,7 +155,7 @@ pub(crate) fn encode(
         version,
         id,
         length: bytes.len() as u64,
-        data_shards: u32::try_from(data_shards).expect("no value in memory is that large"),
+        shards: Shards::new(data_shards as u64, 1),
         checksum: crc32fast::hash(&bytes),
     };
     (blob, objects(blob, vec![bytes.into()]))
@@ -156,10 +178,12 @@ pub(crate) fn objects(blob: Blob, extents: Vec<Bytes>) -> Vec<(String, Bytes)> {
     };
     let mut objects = Vec::new();
     for names in blob.stripes() {
-        let data = Vec::from_iter(names[1..].iter().map(|_| next_body()));
-        let mut parity = xor(data.iter().map(Vec::as_slice));
-        parity[0] = FORMAT;
-        for (name, mut body) in names.into_iter().zip(data.into_iter().chain([parity])) {
+        let data = Vec::from_iter(names[blob.shards.parity()..].iter().map(|_| next_body()));
+        let slices = Vec::from_iter(data.iter().map(Vec::as_slice));
+        let sum = |which| parity::shard(&slices, full, which == 1);
+        let sums = Vec::from_iter((0..blob.shards.parity()).map(sum));
+        for (name, mut body) in names.into_iter().zip(data.into_iter().chain(sums)) {
+            body[0] = FORMAT;
             body.reserve_exact(4);
             body.extend(checksum(&name, &body).to_le_bytes());
             objects.push((name, body.into()));
@@ -199,17 +223,6 @@ pub(crate) fn unpack<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
     let mut frame = FrameDecoder::new(bytes);
     (frame.read_to_end(&mut encoded)).map_err(|error| error.to_string())?;
     postcard::from_bytes(&encoded).map_err(|error| error.to_string())
-}
-
-/// The XOR of shards of equal length: a stripe's parity, or the one shard that it lacks.
-pub(crate) fn xor<'a>(mut shards: impl Iterator<Item = &'a [u8]>) -> Vec<u8> {
-    let mut sum = shards.next().unwrap_or_default().to_vec();
-    for shard in shards {
-        sum.iter_mut()
-            .zip(shard)
-            .for_each(|(sum, byte)| *sum ^= byte);
-    }
-    sum
 }
 
 /// The object that holds a shard.

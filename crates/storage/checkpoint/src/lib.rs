@@ -12,7 +12,7 @@
 //! 2. An address is returned only after every object has been written durably and read back.
 //! 3. A read returns what was saved or fails. It never returns anything else.
 //! 4. One damaged, unreadable or missing object costs nothing. It is rebuilt from parity, and
-//!    written again.
+//!    written again. In a pack that several owners share, two cost nothing.
 //! 5. A blob is called [damaged](Error::Damaged) only on proof. A store that is down, that is
 //!    out of date, or that is not the one that the cluster wrote to, is [unavailable](Error::Unavailable).
 //!
@@ -29,6 +29,7 @@ mod format;
 mod listing;
 mod marker;
 mod objects;
+mod parity;
 mod reservation;
 mod s3;
 mod spread;

@@ -26,7 +26,7 @@ use crate::disk::{Disk, LocalDisk};
 use crate::format::{self, Blob, FORMAT, Shard};
 use crate::marker::{self, MARKER};
 use crate::reservation::ANNOUNCEMENT;
-use crate::{BlobName, Listing, Objects, PackUsage, Reservation, Unavailable};
+use crate::{BlobName, Listing, Objects, PackUsage, Reservation, Unavailable, parity};
 
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
@@ -115,6 +115,11 @@ impl Store {
     pub(crate) fn in_place(mut self, place: Arc<OnceLock<String>>) -> Self {
         self.place = place;
         self
+    }
+
+    /// The runtime of its own threads, if it has any.
+    pub fn threads(&self) -> Option<&Handle> {
+        self.threads.as_ref()
     }
 
     /// Gives its users a disk for the copies that they keep at hand.
@@ -208,12 +213,12 @@ impl Store {
     async fn data_shards(&self, blob: Blob) -> Result<Vec<Bytes>, Error> {
         let (store, mut shards) = (self.for_objects_of(blob.shard_length()), Vec::new());
         for names in blob.stripes() {
-            let (data, parity) = names.split_at(names.len() - 1);
+            let (data, parity) = names.split_at(names.len() - blob.shards.parity());
             let mut found = store.read_shards(data).await;
             if found.iter().any(Result::is_err) {
                 found.extend(store.read_shards(parity).await);
                 // The read succeeds even if the store is too full to accept the repaired object.
-                if let Some((name, object)) = store.rebuild(blob, &names, &mut found).await? {
+                for (name, object) in store.rebuild(blob, &names, &mut found).await? {
                     let _logged = store.repair(name, object).await;
                 }
             }
@@ -243,7 +248,7 @@ impl Store {
         let store = self.for_objects_of(blob.shard_length());
         for names in blob.stripes() {
             let mut found = store.read_shards(&names).await;
-            if let Some((name, object)) = store.rebuild(blob, &names, &mut found).await? {
+            for (name, object) in store.rebuild(blob, &names, &mut found).await? {
                 store.repair(name, object).await?;
             }
         }
@@ -365,31 +370,35 @@ impl Store {
         outcome.await
     }
 
-    /// Fills the gap in a whole stripe, if it has one, and returns the object that belongs there.
+    /// Fills the gaps in a whole stripe, and returns the objects that belong there.
     async fn rebuild<'a>(
         &self,
         blob: Blob,
         names: &'a [String],
         stripe: &mut [Found],
-    ) -> Result<Option<(&'a str, Bytes)>, Error> {
-        let gaps = Vec::from_iter((0..stripe.len()).filter(|place| stripe[*place].is_err()));
-        match gaps[..] {
-            [] => Ok(None),
-            [gap] => {
-                let shard = format::xor(stripe.iter().flatten().map(|shard| &shard[..]));
-                let object = format::seal(&names[gap], &shard);
-                stripe[gap] = Ok(shard.into());
-                Ok(Some((&names[gap], object)))
-            }
-            _ => Err(self.diagnose(blob, names, stripe).await),
+    ) -> Result<Vec<(&'a str, Bytes)>, Error> {
+        let (gaps, most) = (stripe.iter().filter(|it| it.is_err()), blob.shards.parity());
+        match gaps.count() {
+            0 => return Ok(Vec::new()),
+            gaps if gaps > most => return Err(self.diagnose(blob, names, stripe).await),
+            _ => {}
         }
+        let left = Vec::from_iter(stripe.iter().map(|it| it.as_ref().ok().cloned()));
+        let solve =
+            move || parity::missing(&Vec::from_iter(left.iter().map(Option::as_deref)), most);
+        let fill = |(gap, shard): (usize, Vec<u8>)| {
+            let object = format::seal(&names[gap], &shard);
+            stripe[gap] = Ok(shard.into());
+            (&names[gap][..], object)
+        };
+        Ok(self.compute(solve).await?.into_iter().map(fill).collect())
     }
 
-    /// Whether a stripe with several gaps is beyond repair, or only out of reach.
+    /// Whether a stripe with too many gaps is beyond repair, or only out of reach.
     async fn diagnose(&self, blob: Blob, names: &[String], stripe: &[Found]) -> Error {
         let mut lost = lost_among(names, stripe);
         let mut gaps = stripe.iter().filter_map(|found| found.as_ref().err());
-        if lost.len() < 2
+        if lost.len() <= blob.shards.parity()
             && let Some(Gap::Unreadable(why)) = gaps.find(|gap| !matches!(gap, Gap::Lost))
         {
             return why.clone().into();
@@ -403,7 +412,7 @@ impl Store {
         }
         for _ in 0..REREADS {
             lost = lost_among(&lost, &self.read_shards(&lost).await);
-            if lost.len() < 2 {
+            if lost.len() <= blob.shards.parity() {
                 return Unavailable(format!("{why} at times")).into();
             }
         }

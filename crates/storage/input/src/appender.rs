@@ -16,9 +16,9 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
+use crate::entry::{Request, pack_requests};
 use crate::{
-    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, RequestId, Stamp, pack_stamped, partition_of,
-    pieces,
+    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, RequestId, Stamp, partition_of, pieces,
 };
 
 /// The records that may be waiting or on their way, over all partitions.
@@ -77,7 +77,7 @@ pub struct Appender {
 
 struct Waiting {
     /// They go in one entry.
-    records: Vec<Records>,
+    records: Vec<Request>,
     since: Instant,
     ticket: Ticket,
 }
@@ -149,8 +149,9 @@ impl Appender {
 
     /// The same, without waiting for the outcome.
     pub fn submit(&self, partition: u32, records: Vec<Records>) -> Result<Saving, Refusal> {
-        let bytes = records.iter().map(Records::bytes).sum::<usize>();
-        let largest = records.iter().map(Records::bytes).max().unwrap_or(0);
+        let records = Vec::from_iter(records.into_iter().map(Request::from));
+        let bytes = records.iter().map(|it| it.bytes).sum::<usize>();
+        let largest = records.iter().map(|it| it.bytes).max().unwrap_or(0);
         for (bytes, limit) in [(largest, MAX_RECORDS_BYTES), (bytes, MAX_TOGETHER_BYTES)] {
             if bytes > limit {
                 let reason = format!("{bytes} bytes of records are over the limit of {limit}");
@@ -219,7 +220,7 @@ async fn write_partition(
         },
     );
     let (log, stamp) = (&log, &stamp);
-    let write = |(records, tickets): (Vec<Records>, Vec<Ticket>)| async move {
+    let write = |(records, tickets): (Vec<Request>, Vec<Ticket>)| async move {
         let stamp = stamp();
         let outcome = append(log.as_ref(), partition, records, stamp).await;
         for ticket in tickets {
@@ -251,7 +252,7 @@ async fn gather(
     queue: &mut mpsc::UnboundedReceiver<Waiting>,
     due: Instant,
     full_bytes: usize,
-) -> Option<(Vec<Records>, Vec<Ticket>)> {
+) -> Option<(Vec<Request>, Vec<Ticket>)> {
     let (mut records, mut tickets, mut bytes) = (Vec::new(), Vec::new(), 0);
     let mut requests_by_stream = BTreeMap::<u64, u32>::new();
     while tickets.is_empty() {
@@ -285,10 +286,10 @@ async fn gather(
 async fn append(
     log: &dyn Log,
     partition: Partition,
-    records: Vec<Records>,
+    records: Vec<Request>,
     stamp: Stamp,
 ) -> Result<Option<u64>, Refusal> {
-    let is_large = records.iter().map(Records::bytes).sum::<usize>() > MAX_ENTRY_BYTES;
+    let is_large = records.iter().map(|it| it.bytes).sum::<usize>() > MAX_ENTRY_BYTES;
     let entry = compress(records, stamp).await.map_err(Refusal::Unknown)?;
     // A large statement goes in pieces even if it would just fit, since a slow log has time for those.
     let most = if is_large {
@@ -303,9 +304,9 @@ async fn append(
     appended.map_err(Refusal::Unknown)
 }
 
-async fn compress(records: Vec<Records>, stamp: Stamp) -> Result<Bytes, String> {
-    let is_large = records.iter().map(Records::bytes).sum::<usize>() > INLINE_BYTES;
-    let work = move || pack_stamped(&records, stamp).map_err(|error| error.to_string());
+async fn compress(records: Vec<Request>, stamp: Stamp) -> Result<Bytes, String> {
+    let is_large = records.iter().map(|it| it.bytes).sum::<usize>() > INLINE_BYTES;
+    let work = move || pack_requests(&records, stamp).map_err(|error| error.to_string());
     if is_large && Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread {
         tokio::task::spawn_blocking(work)
             .await

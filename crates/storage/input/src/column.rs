@@ -1,5 +1,6 @@
 //! One column of an entry. Every length is checked before Arrow sees it.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{
@@ -8,13 +9,14 @@ use arrow::array::{
 };
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::datatypes::{
-    DataType, Date32Type, Decimal128Type, Field, Float64Type, Int32Type, Int64Type, TimeUnit,
+    DataType, Date32Type, Field, Float64Type, Int32Type, Int64Type, TimeUnit,
     TimestampMicrosecondType,
 };
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Allowance, Block};
+use crate::flat::Reader;
 use crate::words::Words;
 use crate::{Malformed, readings};
 
@@ -80,7 +82,7 @@ pub fn bytes(array: &dyn Array) -> usize {
     values + rows.div_ceil(8)
 }
 
-fn text_of(strings: &StringArray) -> &[u8] {
+pub fn text_of(strings: &StringArray) -> &[u8] {
     let offsets = strings.offsets();
     &strings.values()[offsets[0] as usize..offsets[strings.len()] as usize]
 }
@@ -95,16 +97,12 @@ impl<'a> Column<'a, Bytes> {
         }
     }
 
-    /// Encodes `parts`, which all have the type of `field`, one after another.
-    pub fn encode(field: &'a Field, parts: &[&dyn Array]) -> Result<Self, Malformed> {
-        let validity = parts.iter().any(|part| part.null_count() > 0).then(|| {
+    /// Encodes the next column of each of `parts`, which all have the type of `field`.
+    pub fn encode(field: &'a Field, parts: &mut [Reader]) -> Result<Self, Malformed> {
+        let has_nulls = (parts.iter_mut()).fold(false, |any, part| any | part.begin_column());
+        let validity = has_nulls.then(|| {
             let mut bits = BooleanBufferBuilder::new(0);
-            for part in parts {
-                match part.nulls() {
-                    Some(nulls) => bits.append_buffer(nulls.inner()),
-                    None => bits.append_n(part.len(), true),
-                }
-            }
+            parts.iter_mut().for_each(|part| part.validity(&mut bits));
             Block::new(bits.as_slice())
         });
         let values = Values::encode(field.data_type(), parts)?;
@@ -162,39 +160,25 @@ impl Column<'_, &[u8]> {
 }
 
 impl Values<Bytes> {
-    fn encode(data_type: &DataType, parts: &[&dyn Array]) -> Result<Self, Malformed> {
+    fn encode(data_type: &DataType, parts: &mut [Reader]) -> Result<Self, Malformed> {
         Ok(match *data_type {
             DataType::Boolean => {
                 let mut bits = BooleanBufferBuilder::new(0);
-                for part in parts {
-                    bits.append_buffer(part.as_boolean().values());
-                }
+                parts.iter_mut().for_each(|part| part.bits(&mut bits));
                 Self::Boolean(Block::new(bits.as_slice()))
             }
             DataType::Utf8 => {
-                let (mut lengths, mut text) = (Vec::new(), Vec::new());
-                for strings in parts.iter().map(|part| part.as_string::<i32>()) {
-                    lengths.extend(strings.offsets().lengths().map(|length| length as i64));
-                    text.extend_from_slice(text_of(strings));
-                }
-                Self::Text {
-                    lengths: Words::encode(&lengths),
-                    text: Block::new(&text),
-                }
+                let (lengths, text) = texts(parts);
+                Self::Text { lengths, text }
             }
             DataType::Binary => {
-                let values = (parts.iter()).flat_map(|part| part.as_binary::<i32>());
-                let values = Vec::from_iter(values.map(Option::unwrap_or_default));
-                let lengths = Vec::from_iter(values.iter().map(|value| value.len() as i64));
-                Self::Binary {
-                    lengths: Words::encode(&lengths),
-                    bytes: Block::new(&values.concat()),
-                }
+                let (lengths, bytes) = texts(parts);
+                Self::Binary { lengths, bytes }
             }
-            DataType::Int32 => Self::Int(words::<Int32Type>(parts, i64::from)),
-            DataType::Int64 => Self::BigInt(words::<Int64Type>(parts, |value| value)),
+            DataType::Int32 => Self::Int(words(parts)),
+            DataType::Int64 => Self::BigInt(words(parts)),
             DataType::Float64 => {
-                let bits = present::<Float64Type>(parts, |value| value.to_bits() as i64);
+                let bits = present(parts);
                 match readings::to_digits(&bits) {
                     Some((decimals, digits)) => Self::Reading {
                         decimals,
@@ -203,24 +187,15 @@ impl Values<Bytes> {
                     None => Self::Double(Words::encode(&bits)),
                 }
             }
-            DataType::Date32 => Self::Date(words::<Date32Type>(parts, i64::from)),
-            DataType::Timestamp(TimeUnit::Microsecond, None) => {
-                Self::Timestamp(words::<TimestampMicrosecondType>(parts, |micros| micros))
-            }
-            DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => {
-                Self::TimestampTz(words::<TimestampMicrosecondType>(parts, |micros| micros))
-            }
-            DataType::Decimal128(precision, scale) => {
-                let high =
-                    |digits: i128| (digits.wrapping_sub((digits as i64).into()) >> 64) as i64;
-                let low = words::<Decimal128Type>(parts, |digits| digits as i64);
-                Self::Decimal {
-                    precision,
-                    scale,
-                    low,
-                    high: words::<Decimal128Type>(parts, high),
-                }
-            }
+            DataType::Date32 => Self::Date(words(parts)),
+            DataType::Timestamp(TimeUnit::Microsecond, None) => Self::Timestamp(words(parts)),
+            DataType::Timestamp(TimeUnit::Microsecond, Some(_)) => Self::TimestampTz(words(parts)),
+            DataType::Decimal128(precision, scale) => Self::Decimal {
+                precision,
+                scale,
+                low: words(parts),
+                high: words(parts),
+            },
             _ => return Err(Malformed(format!("no stream has a column of {data_type}"))),
         })
     }
@@ -286,27 +261,26 @@ impl Values<&[u8]> {
     }
 }
 
-fn words<T: ArrowPrimitiveType>(
-    parts: &[&dyn Array],
-    word: impl Fn(T::Native) -> i64,
-) -> Words<Bytes> {
-    Words::encode(&present::<T>(parts, word))
+fn words(parts: &mut [Reader]) -> Words<Bytes> {
+    Words::encode(&present(parts))
 }
 
 /// The values that are not NULL.
-fn present<T: ArrowPrimitiveType>(
-    parts: &[&dyn Array],
-    word: impl Fn(T::Native) -> i64,
-) -> Vec<i64> {
-    let mut words = Vec::with_capacity(parts.iter().map(|part| part.len()).sum());
-    for part in parts {
-        let values = part.as_primitive::<T>().values();
-        match part.nulls() {
-            Some(nulls) => words.extend(nulls.valid_indices().map(|row| word(values[row]))),
-            None => words.extend(values.iter().map(|&value| word(value))),
-        }
+fn present<'a>(parts: &mut [Reader<'a>]) -> Cow<'a, [i64]> {
+    if let [only] = parts {
+        return only.present().into();
     }
-    words
+    let mut words = Vec::with_capacity(parts.iter().map(|part| part.rows).sum());
+    (parts.iter_mut()).for_each(|part| words.extend_from_slice(part.present()));
+    words.into()
+}
+
+fn texts(parts: &mut [Reader]) -> (Words<Bytes>, Block<Bytes>) {
+    let (lengths, texts): (Vec<_>, Vec<_>) = parts.iter_mut().map(Reader::texts).unzip();
+    (
+        Words::encode(&lengths.concat()),
+        Block::new(&texts.concat()),
+    )
 }
 
 /// The rows of a column that is being decoded.

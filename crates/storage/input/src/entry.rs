@@ -11,16 +11,18 @@
 //! duplicates can be tracked without reading any record. An entry names its own columns, so reading
 //! it needs no catalog.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
-use arrow::datatypes::Schema;
+use arrow::datatypes::{Schema, SchemaRef};
 use bytes::Bytes;
 use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 
 use crate::block::{Allowance, Block};
 use crate::column::Column;
+use crate::flat::Flat;
 use crate::{Malformed, Producer, Records, SEQUENCE_LIMIT};
 
 /// The number 4 is taken: it marks a piece of an entry.
@@ -34,6 +36,8 @@ const MAX_ROWS: usize = 1 << 28;
 const FULL_SECTION_ROWS: usize = 12 << 10;
 /// Nor once it has this many bytes, so that it stays within a reader's [`Allowance`].
 const FULL_SECTION_BYTES: usize = 4 << 20;
+/// A request with up to this many values is flattened at once, which takes some microseconds.
+const FLATTENED_AT_ONCE: usize = 32 << 10;
 
 /// What a gateway writes on each entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,6 +97,51 @@ impl Section {
     }
 }
 
+/// [`Records`] that wait to be packed.
+pub struct Request {
+    pub stream: u64,
+    /// See [`Records::bytes`].
+    pub bytes: usize,
+    run: Run,
+    schema: SchemaRef,
+    values: Values,
+}
+
+enum Values {
+    Flat(Flat),
+    Arrays(RecordBatch),
+}
+
+impl From<Records> for Request {
+    fn from(records: Records) -> Self {
+        let (bytes, batch) = (records.bytes(), records.batch);
+        // Booleans would reserve far more than the request is charged for.
+        let is_small = batch.num_rows() * batch.num_columns() <= FLATTENED_AT_ONCE.min(bytes / 3);
+        let flat = is_small.then(|| Flat::new(&batch).ok()).flatten();
+        Self {
+            stream: records.stream,
+            bytes,
+            run: Run {
+                producer: records.producer,
+                sequence: records.sequence,
+                skipped: records.skipped,
+                rows: batch.num_rows().try_into().unwrap_or(u32::MAX),
+            },
+            schema: batch.schema(),
+            values: flat.map_or(Values::Arrays(batch), Values::Flat),
+        }
+    }
+}
+
+impl Request {
+    fn flat(&self) -> Result<Cow<'_, Flat>, Malformed> {
+        match &self.values {
+            Values::Flat(flat) => Ok(Cow::Borrowed(flat)),
+            Values::Arrays(batch) => Flat::new(batch).map(Cow::Owned),
+        }
+    }
+}
+
 /// Like [`pack_stamped`], with a blank stamp. Only unnumbered records need a real one.
 pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
     pack_stamped(requests, Stamp::default())
@@ -100,14 +149,14 @@ pub fn pack(requests: &[Records]) -> Result<Bytes, Malformed> {
 
 /// Packs requests into one compressed entry. Those for one stream keep their order.
 pub fn pack_stamped(requests: &[Records], stamp: Stamp) -> Result<Bytes, Malformed> {
+    let requests = Vec::from_iter(requests.iter().cloned().map(Request::from));
+    pack_requests(&requests, stamp)
+}
+
+pub fn pack_requests(requests: &[Request], stamp: Stamp) -> Result<Bytes, Malformed> {
     let (mut manifest, mut columns) = (Vec::new(), Vec::new());
     for requests in sections(requests) {
-        let runs = requests.iter().map(|request| Run {
-            producer: request.producer.clone(),
-            sequence: request.sequence,
-            skipped: request.skipped,
-            rows: request.batch.num_rows().try_into().unwrap_or(u32::MAX),
-        });
+        let runs = requests.iter().map(|request| request.run.clone());
         let section = Section {
             stream: requests[0].stream,
             runs: runs.collect(),
@@ -125,16 +174,16 @@ pub fn pack_stamped(requests: &[Records], stamp: Stamp) -> Result<Bytes, Malform
 }
 
 /// The requests of each section. None is empty.
-fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
+fn sections(requests: &[Request]) -> Vec<Vec<&Request>> {
     let mut sorted = Vec::from_iter(requests);
     sorted.sort_by_key(|request| request.stream);
-    let (mut sections, mut rows, mut bytes) = (Vec::<Vec<&Records>>::new(), 0, 0);
+    let (mut sections, mut rows, mut bytes) = (Vec::<Vec<&Request>>::new(), 0, 0);
     for request in sorted {
         let has_room = rows < FULL_SECTION_ROWS && bytes < FULL_SECTION_BYTES;
         match sections.last_mut() {
             Some(open)
                 if open[0].stream == request.stream
-                    && open[0].batch.schema_ref() == request.batch.schema_ref()
+                    && open[0].schema == request.schema
                     && has_room =>
             {
                 open.push(request)
@@ -144,8 +193,8 @@ fn sections(requests: &[Records]) -> Vec<Vec<&Records>> {
                 (rows, bytes) = (0, 0);
             }
         }
-        rows += request.batch.num_rows();
-        bytes += request.bytes();
+        rows += request.run.rows as usize;
+        bytes += request.bytes;
     }
     sections
 }
@@ -170,17 +219,18 @@ pub fn unpack(entry: &[u8]) -> Result<Vec<Records>, Malformed> {
     Ok(requests)
 }
 
-fn encode_columns<'a>(requests: &[&'a Records]) -> Result<Vec<Column<'a, Bytes>>, Malformed> {
+fn encode_columns<'a>(requests: &[&'a Request]) -> Result<Vec<Column<'a, Bytes>>, Malformed> {
+    let flats: Vec<_> = Result::from_iter(requests.iter().map(|it| it.flat()))?;
+    let mut parts = Vec::from_iter(flats.iter().map(|flat| flat.reader()));
     let mut columns = Vec::new();
-    for (index, field) in requests[0].batch.schema_ref().fields().iter().enumerate() {
-        let parts = Vec::from_iter(requests.iter().map(|it| it.batch.column(index).as_ref()));
+    for (index, field) in requests[0].schema.fields().iter().enumerate() {
         let slot = field.metadata().get(SLOT).map(|it| it.parse::<u16>());
         let slot = slot
             .transpose()
             .map_err(Malformed::new)?
             .map_or(index, usize::from);
         columns.resize_with(columns.len().max(slot + 1), Column::absent);
-        columns[slot] = Column::encode(field, &parts)?;
+        columns[slot] = Column::encode(field, &mut parts)?;
     }
     Ok(columns)
 }

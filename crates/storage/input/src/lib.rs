@@ -13,6 +13,7 @@ mod block;
 mod column;
 mod discards;
 mod entry;
+mod flat;
 mod fresh;
 mod meter;
 mod packed;

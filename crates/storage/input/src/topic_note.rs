@@ -54,9 +54,11 @@ pub enum TopicNote {
     HighestVersion,
     /// Numbers the records of the span's messages that have several, by the offset and then the index.
     Several(Span),
-    /// For the reading that starts with this generation, one more than the timestamp below which it
-    /// applies no change a second time.
+    /// For the reading that starts with this generation, the timestamp below which it applies no change a
+    /// second time, and whether a key may have moved since. The `connectors` crate packs them.
     Floor(u32),
+    /// A table has copied all that the partition had at this time, in seconds since 1970.
+    CopiedAt,
 }
 
 /// Presents all the notes and generations of a partition as the one producer that users know.

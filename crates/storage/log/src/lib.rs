@@ -33,7 +33,7 @@ pub use damage::Damage;
 pub use embedded::{open_files, partitions_in, serve};
 pub use error::LogError;
 #[cfg(feature = "kafka")]
-pub use kafka::offsets_held;
+pub use kafka::{keep_openssl_at_exit, offsets_held};
 pub use memory::MemoryLog;
 pub use partition::{Partition, Partitions, Topic};
 

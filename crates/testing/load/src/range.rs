@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 use std::str::FromStr;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use arrow::compute::kernels::cast_utils::string_to_timestamp_nanos;
@@ -13,13 +13,16 @@ use tokio_postgres::Client;
 use crate::table::Table;
 
 const STEPS: u64 = 12;
-/// Steps are counted from the start of 2000, which is this many microseconds after the Unix epoch.
+/// By default steps are counted from the start of 2000, which is this many microseconds after the Unix epoch.
 const ORIGIN: i64 = 946_684_800_000_000;
 
 /// How far back the views reach. It advances in twelve steps.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct RecentRange {
     seconds: u64,
+    /// When one step falls, in microseconds since the Unix epoch.
+    #[serde(skip)]
+    origin: i64,
 }
 
 impl FromStr for RecentRange {
@@ -32,7 +35,10 @@ impl FromStr for RecentRange {
             seconds > 0 && seconds.is_multiple_of(STEPS / 2) && length.subsec_nanos() == 0,
             "a range has twelve steps of whole or half seconds, as 30s and 10m do"
         );
-        Ok(Self { seconds })
+        Ok(Self {
+            seconds,
+            origin: ORIGIN,
+        })
     }
 }
 
@@ -46,7 +52,14 @@ impl RecentRange {
     #[must_use]
     pub fn divided_by(self, divisor: u64) -> Self {
         let seconds = (self.seconds / STEPS).div_ceil(divisor) * STEPS;
-        Self { seconds }
+        Self { seconds, ..self }
+    }
+
+    /// The same range, with a step this many seconds after the Unix epoch.
+    #[must_use]
+    pub fn with_step_at(self, seconds: u64) -> Self {
+        let origin = (seconds * SECOND) as i64;
+        Self { origin, ..self }
     }
 
     /// How long the feed must run until the range is full and records have begun to leave it.
@@ -57,8 +70,11 @@ impl RecentRange {
     /// The condition that keeps the records of `alias` to this range.
     pub fn condition(self, alias: &str) -> String {
         let (step, seconds) = (self.step().as_secs_f64(), self.seconds);
+        let origin = UNIX_EPOCH + Duration::from_micros(self.origin as u64);
+        let origin = humantime::format_rfc3339_seconds(origin).to_string();
+        let origin = origin.trim_end_matches('Z').trim_end_matches("T00:00:00");
         let start = format!(
-            "date_bin('{step} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{seconds} seconds'"
+            "date_bin('{step} seconds', now(), TIMESTAMP '{origin}') - INTERVAL '{seconds} seconds'"
         );
         format!("to_timestamp({alias}.ts / 1e6) >= {start}")
     }
@@ -76,13 +92,13 @@ impl RecentRange {
     /// The oldest `ts` that counts at this time. Both are microseconds since the Unix epoch.
     pub fn start_at(self, now: i64) -> i64 {
         let step = self.step().as_micros() as i64;
-        now - (now - ORIGIN).rem_euclid(step) - (self.seconds * SECOND) as i64
+        now - (now - self.origin).rem_euclid(step) - (self.seconds * SECOND) as i64
     }
 
     /// The times within `run` at which the range steps. They count microseconds from `first_ts`.
     pub fn steps(self, first_ts: i64, run: Range<u64>) -> impl Iterator<Item = u64> {
         let step = self.step().as_micros() as u64;
-        let first = (ORIGIN - first_ts - run.start as i64).rem_euclid(step as i64) as u64;
+        let first = (self.origin - first_ts - run.start as i64).rem_euclid(step as i64) as u64;
         (run.start + first..run.end).step_by(step as usize)
     }
 

@@ -15,6 +15,7 @@
 //! seed. `world` has the simulated machines, `nemesis.rs` injects faults, `clients` generates the
 //! work, and `oracle` checks the answers.
 
+mod altering;
 mod bad_links;
 mod clients;
 mod elastic;
@@ -34,6 +35,7 @@ mod scenario;
 mod setup;
 mod sharing;
 mod shortened_log;
+mod sinks;
 mod strides;
 mod succession;
 mod takeover;

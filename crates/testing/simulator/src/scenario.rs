@@ -64,6 +64,10 @@ pub enum Scenario {
     Strides,
     /// [`Scenario::Sharing`], or the same without faults, over streams that have a short retention.
     TrimmedSharing,
+    /// Several of the others, with a sink on every view. Each must deliver every version.
+    Sinks,
+    /// The same while streams and tables gain and lose columns, and streams' records are read.
+    Altering,
     /// Views join tables, and streams that have different retentions, while plans change and nothing fails.
     CalmTables,
     /// The same under any fault.
@@ -130,6 +134,7 @@ pub struct Run {
     random: Random,
     pub world: World,
     clients: Clients,
+    receiver: Option<Arc<crate::sinks::Receiver>>,
 }
 
 pub type Outcome<T> = Result<T, (Promise, String)>;
@@ -138,6 +143,7 @@ impl Run {
     pub fn new(scenario: Scenario, seed: u64, verdict: &Verdict) -> Self {
         let random = Random::new(seed);
         let mut setup = Setup::draw(&random);
+        let scenario = crate::sinks::prepare(scenario, seed, &mut setup);
         let scenario = if scenario == Scenario::WorkerThreads {
             setup.worker_threads = &[1, 2, 3, 3];
             WITH_WORKER_THREADS[seed as usize % WITH_WORKER_THREADS.len()]
@@ -152,23 +158,7 @@ impl Run {
         } else {
             scenario
         };
-        for (role, count) in &mut setup.nodes {
-            match scenario {
-                Scenario::FirstPlan if *role == Role::Worker => *count = first_plan::WORKERS,
-                Scenario::Elastic if *role == Role::Worker => *count = 8,
-                Scenario::LostMachine if *role == Role::Worker => *count = lost_machine::WORKERS,
-                Scenario::Overload | Scenario::Failover | Scenario::Takeover
-                    if *role == Role::Worker =>
-                {
-                    *count = overload::WORKERS
-                }
-                Scenario::Replicas if *role == Role::Worker => *count += 1,
-                Scenario::BadLinks if *role == Role::Worker => *count = bad_links::WORKERS,
-                Scenario::BadLinks => *count = 2.max(*count),
-                Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
-                _ => {}
-            }
-        }
+        count_nodes(scenario, &mut setup);
         if matches!(
             scenario,
             Scenario::LostMachine | Scenario::Overload | Scenario::Failover | Scenario::Takeover
@@ -212,8 +202,10 @@ impl Run {
                 | Scenario::CalmTables
                 | Scenario::Elastic
         );
+        let clients = Clients::new(world.clone(), oracle, random.fork(), &setup, expects_faults);
         Self {
-            clients: Clients::new(world.clone(), oracle, random.fork(), &setup, expects_faults),
+            receiver: crate::sinks::Receiver::start(&clients, &setup, &random),
+            clients,
             scenario,
             setup,
             random,
@@ -247,12 +239,8 @@ impl Run {
         if self.scenario == Scenario::Unheard {
             return unheard::play(clients, random).await;
         }
-        spawn_local(clients.clone().keep_reading());
-        spawn_local(clients.clone().keep_subscribed(Subject::Producers));
-        spawn_local(clients.clone().forget_lost_views());
-        frozen::watch(&self.setup, &self.world);
+        self.start_clients();
         let duration = self.setup.duration;
-        crate::strides::meddle(clients, &self.setup, random);
         let work = spawn_local(work(clients.clone(), random.within(0..3), duration));
         let nemesis = Nemesis::new(clients, random.fork(), duration);
         match self.scenario {
@@ -292,7 +280,9 @@ impl Run {
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
-            Scenario::WorkerThreads => unreachable!("it stands for another"),
+            Scenario::WorkerThreads | Scenario::Sinks | Scenario::Altering => {
+                unreachable!("see `new`")
+            }
             Scenario::Strides | Scenario::TrimmedSharing => unreachable!("so do they"),
             Scenario::Fuzz => {
                 self.fuzz(&nemesis).await;
@@ -300,6 +290,17 @@ impl Run {
             }
         }
         self.recover(work).await
+    }
+
+    /// Starts those that go on whatever the scenario does.
+    fn start_clients(&self) {
+        let (clients, random) = (&self.clients, &self.random);
+        spawn_local(clients.clone().keep_reading());
+        spawn_local(clients.clone().keep_subscribed(Subject::Producers));
+        spawn_local(clients.clone().forget_lost_views());
+        frozen::watch(&self.setup, &self.world);
+        crate::strides::meddle(clients, &self.setup, random);
+        crate::altering::meddle(clients, &self.setup, random);
     }
 
     async fn cut_links(&self, work: JoinHandle<()>) -> Outcome<Duration> {
@@ -331,6 +332,9 @@ impl Run {
             && !self.admits_loss()
         {
             return Err(broken);
+        }
+        if let Some(receiver) = &self.receiver {
+            receiver.check(&self.clients).await?;
         }
         Ok(fresh - healed)
     }
@@ -398,6 +402,8 @@ impl Run {
                 _ => "migrations",
             };
             verdict.count(kind, 1);
+            let attaches = kind == "recoveries" && migration.reason.contains("attached");
+            verdict.count("recoveries that attach", attaches.into());
         }
         let trimmed = self.world.storage.bounds(Partition::CONTROL).start > 0;
         verdict.count("runs with a trimmed control log", trimmed.into());
@@ -471,6 +477,27 @@ impl Run {
         join(mutating, nemesis.run(&[Fault::Crash, Fault::Join])).await;
         (world.verdict).count("altered messages", world.network.mutated());
         (world.verdict).count("altered control entries", world.storage.mutated());
+    }
+}
+
+/// Gives the cluster as many nodes as `scenario` needs.
+fn count_nodes(scenario: Scenario, setup: &mut Setup) {
+    for (role, count) in &mut setup.nodes {
+        match scenario {
+            Scenario::FirstPlan if *role == Role::Worker => *count = first_plan::WORKERS,
+            Scenario::Elastic if *role == Role::Worker => *count = 8,
+            Scenario::LostMachine if *role == Role::Worker => *count = lost_machine::WORKERS,
+            Scenario::Overload | Scenario::Failover | Scenario::Takeover
+                if *role == Role::Worker =>
+            {
+                *count = overload::WORKERS
+            }
+            Scenario::Replicas if *role == Role::Worker => *count += 1,
+            Scenario::BadLinks if *role == Role::Worker => *count = bad_links::WORKERS,
+            Scenario::BadLinks => *count = 2.max(*count),
+            Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
+            _ => {}
+        }
     }
 }
 

@@ -32,6 +32,10 @@ pub struct Setup {
     pub chains: bool,
     /// Whether some of the inputs of views are unions.
     pub unions: bool,
+    /// Whether every view has a sink.
+    pub sinks: bool,
+    /// Whether columns come and go.
+    pub altering: bool,
     /// What each of the three names that producers send to stands for.
     pub inputs: [Input; 3],
 }
@@ -74,6 +78,8 @@ impl Setup {
             ranges: false,
             chains: false,
             unions: false,
+            sinks: false,
+            altering: false,
             inputs: [Input::Stream(None); 3],
         }
     }

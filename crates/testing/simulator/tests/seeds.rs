@@ -62,10 +62,32 @@ fn ranges_get_their_records_back_when_every_clock_is_put_right() {
 }
 
 #[test]
+fn sinks_deliver_every_version_whatever_fails() {
+    let events = [
+        "versions of sinks checked",
+        "recoveries",
+        "resyncs",
+        "views replaced",
+    ];
+    assert_covers(&run(Scenario::Sinks, 0..66), &events);
+}
+
+#[test]
+fn views_sinks_and_reads_of_streams_are_exact_while_columns_come_and_go() {
+    let events = [
+        "streams altered",
+        "tables altered",
+        "reads of streams checked",
+    ];
+    assert_covers(&run(Scenario::Altering, 0..33), &events);
+}
+
+#[test]
 fn promises_hold_while_rows_freeze_and_thaw_all_the_time() {
     let counts = run(Scenario::Frozen, 0..120);
     assert_covers(&counts, &["migrations", "recoveries", "resyncs"]);
     assert!(counts["runs with frozen rows"] > 80, "{counts:?}");
+    assert!(counts["recoveries that attach"] > 20, "{counts:?}");
 }
 
 #[test]

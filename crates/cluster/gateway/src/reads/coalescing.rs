@@ -45,8 +45,13 @@ pub struct Coalescing {
 }
 
 impl Coalescing {
-    pub(super) async fn read(&self, poll: Poll<'_>, read: Read<'_>) -> Result<Fetched, SqlError> {
-        Self::in_turn(self.turns_for(read), poll, poll.ask_cells(read)).await
+    pub(super) async fn read(
+        &self,
+        poll: Poll<'_>,
+        read: Read<'_>,
+        answer: impl Future<Output = Result<Fetched, SqlError>>,
+    ) -> Result<Fetched, SqlError> {
+        Self::in_turn(self.turns_for(read), poll, answer).await
     }
 
     /// Runs `answer`, unless the aggregate is kept and another reader's answer will do.

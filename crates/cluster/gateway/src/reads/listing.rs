@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use skewproof_control::{ControlState, ViewId, timing};
 use skewproof_net::Status;
-use skewproof_query::Selection;
-use skewproof_sql::{KeptAggregate, KeptSelection, LeadingRows};
+use skewproof_query::{Aggregation, Selection};
+use skewproof_sql::{KeptAggregate, KeptSelection, LeadingRows, with_rounded_bounds};
 use tokio::time::timeout;
 
-use super::DEPTHS;
+use super::aggregates::DEPTHS;
 use super::results::Kept;
 use crate::{Client, Read};
 
@@ -80,11 +80,13 @@ impl Client {
             let kept = (self.0.polls.results).find(&KeptSelection::of(selection)?.pieces)?;
             Some(Vec::from_iter(kept.iter().map(KeptRead::of_selection)))
         };
-        let aggregation = match read {
-            Read::Rows(selection) | Read::Export(selection, _) => {
-                return of_selection(selection).unwrap_or_default();
-            }
-            Read::Aggregate(aggregation) => aggregation,
+        let rows = with_rounded_bounds(read.rows()).unwrap_or_else(|| read.rows().clone());
+        let Read::Aggregate(asked) = read else {
+            return of_selection(&rows).unwrap_or_default();
+        };
+        let aggregation = &Aggregation {
+            rows,
+            ..asked.clone()
         };
         let of_view = || {
             let (state, kept) = (self.0.control.state(), KeptAggregate::of(aggregation)?);

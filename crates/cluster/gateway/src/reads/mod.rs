@@ -10,46 +10,45 @@
 //! that is not to be had soon, or is an error, the read is answered plainly. So no decision here can
 //! change an answer.
 //!
-//! `history.rs` notices what repeats, `coalescing.rs` runs equal plain reads once, and `admission.rs`
+//! `selections.rs` and `aggregates.rs` decide for each kind of read, and `history.rs` notices what repeats.
+//! `coalescing.rs` runs equal plain reads once, `lookups.rs` reads single rows together, and `admission.rs`
 //! keeps one user's scans from taking all the workers' time.
 
 mod admission;
+mod aggregates;
 mod coalescing;
 mod history;
 mod listing;
+mod lookups;
 mod outlet;
 mod results;
+mod selections;
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use futures::FutureExt;
 use skewproof_control::{ControlState, Keep, Version, is_kept, timing};
 use skewproof_net::lock;
 use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
 use skewproof_serve::{ReadError, is_light, is_scan};
-use skewproof_sql::{KeptAggregate, KeptSelection, LeadingRows};
+use skewproof_sql::with_rounded_bounds;
 use tokio::sync::mpsc;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use self::admission::Admission;
 use self::coalescing::Coalescing;
-use self::history::{History, Topic};
+use self::history::History;
 pub use self::listing::KeptRead;
+use self::lookups::Lookups;
 pub use self::outlet::Outlet;
 use self::results::Results;
 use crate::{Client, Cost, Fetched, Read, ReadMemory, Snapshot, Task, unavailable};
 
 /// The default for [`Asker::keep_above`].
 pub const KEEP_ABOVE: u64 = 10_000;
-/// A hidden view costs the cluster more than a subscription, so its read must cost this many times more.
-const HIDDEN_VIEW_FACTOR: u64 = 5;
-/// How many of a view's first rows are searched for its first groups, in each further attempt.
-const DEPTHS: [usize; 3] = [512, 2048, 8192];
 /// A selection is kept at this asking, and an aggregate, which is dearer to start, at the next.
 const ASKINGS_TO_KEEP: u32 = 2;
-/// A view whose groups all span cells is copied into the routers for a kept view, if it has no more
-/// entries than this.
-const MAX_SPREAD_ENTRIES: u64 = 1 << 20;
 /// Requests for kept views beyond this many are dropped. Their reads will come again.
 const MAX_WAITING_REQUESTS: usize = 64;
 
@@ -68,6 +67,7 @@ pub(crate) struct Polls {
     history: Mutex<History>,
     results: Results,
     coalescing: Coalescing,
+    lookups: Lookups,
     admission: Admission,
     requests: mpsc::Sender<(Keep, Option<skewproof_query::View>)>,
 }
@@ -80,6 +80,7 @@ impl Polls {
             history: Mutex::default(),
             results: Results::default(),
             coalescing: Coalescing::default(),
+            lookups: Lookups::default(),
             admission: Admission::default(),
             requests,
         };
@@ -179,86 +180,36 @@ impl Poll<'_> {
     }
 
     async fn answer(self, read: Read<'_>) -> Result<Fetched, SqlError> {
-        match read {
-            Read::Rows(_) | Read::Export(..) => self.select(read).await,
-            Read::Aggregate(aggregation) => {
-                let answer = Box::pin(self.aggregate(aggregation));
-                match self.snapshot.is_none() && self.asker.keep_above.is_some() {
-                    true => (self.polls().coalescing.aggregate(self, aggregation, answer)).await,
-                    false => answer.await,
-                }
+        let rounded = with_rounded_bounds(read.rows());
+        let rows = rounded.as_ref().unwrap_or(read.rows());
+        let read = match read {
+            Read::Rows(_) => Read::Rows(rows),
+            Read::Export(_, outlet) => Read::Export(rows, outlet),
+            Read::Aggregate(asked) => {
+                let rounded = rounded.map(|rows| Aggregation {
+                    rows,
+                    ..asked.clone()
+                });
+                return Box::pin(self.aggregate(rounded.as_ref().unwrap_or(asked))).await;
             }
-        }
-    }
-
-    async fn select(self, read: Read<'_>) -> Result<Fetched, SqlError> {
-        let kept = (self.asker.keep_above).and_then(|_| KeptSelection::of(read.rows()));
-        let Some(kept) = kept else {
-            return self.plain(read).await;
         };
-        let (topic, results) = (Topic::of(self.asker, &kept.pieces), &self.polls().results);
-        if let Some((version, rows)) = self
-            .unless_late(&topic, results.read(self, &kept.pieces))
-            .await
-            && let Ok(rows) = kept.finish(&rows)
-        {
-            return Ok(self.fetched(version, rows));
-        }
-        let (fetched, askings) = self.plain_and_noted(read, topic).await?;
-        let has_flowed = matches!(read, Read::Export(_, outlet) if outlet.is_open());
-        if askings >= ASKINGS_TO_KEEP && !has_flowed && results::is_small(&fetched.rows) {
-            results.open(self, kept.pieces, fetched.cost);
-        }
-        Ok(fetched)
-    }
-
-    async fn aggregate(self, aggregation: &Aggregation) -> Result<Fetched, SqlError> {
-        if let Some(fetched) = self.among_leading_rows(aggregation).await? {
-            return Ok(fetched);
-        }
-        let kept = (self.asker.keep_above).and_then(|_| KeptAggregate::of(aggregation));
-        let Some(kept) = kept else {
-            return self.plain(Read::Aggregate(aggregation)).await;
-        };
-        let request = Keep {
-            source: aggregation.rows.view.id,
-            query: kept.query.clone(),
-            user: self.asker.user.clone(),
-        };
-        let topic = Topic::of(self.asker, &(request.source, &request.query));
-        if let Some(fetched) = self
-            .unless_late(&topic, self.in_kept_view(&kept, &request))
-            .await
-        {
-            let _ = self.polls().requests.try_send((request, None));
-            return Ok(fetched);
-        }
-        let read = Read::Aggregate(aggregation);
-        let (fetched, askings) = self.plain_and_noted(read, topic).await?;
-        let state = self.client.0.control.state();
-        let is_spread = (state.provider(request.source)).is_some_and(|it| it.spreads_every_group());
-        if askings > ASKINGS_TO_KEEP
-            && self.asker.keep_above <= Some(fetched.cost.rows / HIDDEN_VIEW_FACTOR)
-            && (!is_spread || fetched.cost.entries <= MAX_SPREAD_ENTRIES)
-            && let Some(view) = kept.compile(&state.catalog)
-        {
-            let _ = self.polls().requests.try_send((request, Some(view)));
-        }
-        Ok(fetched)
+        self.select(read).await
     }
 
     /// Awaits an answer from what is kept, but only for so long. The time counts from when the workers
     /// have the version. A plain read would wait for that too, and only add to their load.
     async fn unless_late<T>(
         self,
-        topic: &Topic,
+        patience: impl FnOnce() -> Duration,
         kept: impl Future<Output = Option<T>>,
     ) -> Option<T> {
-        let patience = lock(&self.polls().history).patience(topic);
+        let (least, most) = timing::KEPT_PATIENCE.into_inner();
         let giving_up = async {
+            // Most answers come before this ends, and their readers are not woken by each cut meanwhile.
+            sleep(least / 2).await;
             let applied = (self.client.0.control).until(|state| state.applied() >= self.version);
-            let _ = timeout(*timing::KEPT_PATIENCE.end(), applied).await;
-            sleep(patience).await;
+            let _ = timeout(most, applied).await;
+            sleep(patience().saturating_sub(least / 2)).await;
         };
         tokio::select! {
             biased;
@@ -267,62 +218,29 @@ impl Poll<'_> {
         }
     }
 
-    /// The answer, if the view is not small and its first rows decide the answer.
-    async fn among_leading_rows(
-        self,
-        aggregation: &Aggregation,
-    ) -> Result<Option<Fetched>, SqlError> {
-        let leading = LeadingRows::of(aggregation).filter(|_| !self.is_small(&aggregation.rows));
-        let Some(leading) = leading.filter(|it| is_light(&it.selection(DEPTHS[0]))) else {
-            return Ok(None);
-        };
-        let topic = Topic::of(self.asker, aggregation);
-        let least = (lock(&self.polls().history).depth(&topic)).max(leading.wanted());
-        for depth in DEPTHS.into_iter().filter(|depth| *depth > least) {
-            let fetched = self.select(Read::Rows(&leading.selection(depth))).await?;
-            if let Some(rows) = leading.groups(&fetched.rows, depth) {
-                return Ok(Some(Fetched { rows, ..fetched }));
-            }
-            lock(&self.polls().history).note_too_shallow(topic.clone(), depth);
+    /// Has the cells answer, together with the reads like it that wait at the same time.
+    async fn plain(self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        if let (Read::Rows(rows), None) = (read, self.snapshot)
+            && let Some(fetched) = self.polls().lookups.read(self, rows).await
+        {
+            return Ok(fetched);
         }
-        Ok(None)
+        self.coalesced(read, Box::pin(self.ask_cells(read))).await
     }
 
-    /// The answer from the aggregate's kept view, if there is one that can give it.
-    async fn in_kept_view(self, kept: &KeptAggregate<'_>, request: &Keep) -> Option<Fetched> {
-        let state = (self.snapshot)
-            .map_or_else(|| self.client.0.control.state(), |it| it.pin.state.clone());
-        let view = state.readable_kept(state.find_kept(request.source, &request.query)?)?;
-        let selection = (kept.selection(view)).filter(|_| kept.is_kept_in(view, &state.catalog))?;
-        let mut fetched = self.select(Read::Rows(&selection)).await.ok()?;
-        kept.complete(&mut fetched.rows);
-        Some(fetched)
-    }
-
-    /// Also returns how often the asker has lately asked about `topic`, if that was costly.
-    async fn plain_and_noted(
+    /// Awaits `answer`, once for all the equal reads that wait together.
+    async fn coalesced(
         self,
         read: Read<'_>,
-        topic: Topic,
-    ) -> Result<(Fetched, u32), SqlError> {
-        let started = Instant::now();
-        let fetched = self.plain(read).await?;
-        let askings = match (self.asker.keep_above).is_some_and(|it| fetched.cost.rows >= it) {
-            true => lock(&self.polls().history).note_costly(topic, started.elapsed()),
-            false => 0,
-        };
-        Ok((fetched, askings))
-    }
-
-    /// Has the cells answer, once for all the equal reads that wait together.
-    async fn plain(self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        answer: impl Future<Output = Result<Fetched, SqlError>>,
+    ) -> Result<Fetched, SqlError> {
         let rows = read.rows();
         let is_bounded = rows.limit.is_some() || matches!(read, Read::Aggregate(_));
         // A transaction must not keep others waiting for an old version.
         if !is_bounded || self.snapshot.is_some() || is_kept(rows.view.id) || self.is_small(rows) {
-            return self.ask_cells(read).await;
+            return answer.await;
         }
-        (self.polls().coalescing.read(self, read)).await
+        (self.polls().coalescing.read(self, read, answer)).await
     }
 
     async fn ask_cells(self, read: Read<'_>) -> Result<Fetched, SqlError> {

@@ -6,10 +6,30 @@
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use skewproof_query::{Row, Selection, SqlError};
-use skewproof_serve::{Cells, Export, ReadError, Recording, RowPage, Unavailable};
+use skewproof_serve::{
+    Cells, Export, Memory, ReadError, Recording, RowPage, Unavailable, has_threshold, select,
+};
 use tokio::sync::{Notify, mpsc};
 
 const WAITING_PAGES: usize = 4;
+/// A search by a threshold is given up for an export once it holds this much. See journal/bug-statement-in-parts.md.
+const MAX_SEARCH_BYTES: usize = 16 << 20;
+
+/// A read's memory, of which a search may take only [`MAX_SEARCH_BYTES`].
+struct SearchMemory<'a, M> {
+    of_read: &'a M,
+    is_exceeded: AtomicBool,
+}
+
+impl<M: Memory> Memory for SearchMemory<'_, M> {
+    fn set(&self, bytes: usize) -> Result<(), SqlError> {
+        if bytes > MAX_SEARCH_BYTES {
+            self.is_exceeded.store(true, Relaxed);
+            return Err(SqlError::new("54000", "too many rows pass the threshold"));
+        }
+        self.of_read.set(bytes)
+    }
+}
 
 /// Where the rows of an [export](crate::Read::Export) go, if they turn out to be many.
 pub struct Outlet {
@@ -43,7 +63,19 @@ impl Outlet {
         &self,
         selection: &Selection,
         cells: &impl Cells,
+        memory: &impl Memory,
     ) -> Result<Vec<Row>, ReadError> {
+        if has_threshold(selection) {
+            let bounded = SearchMemory {
+                of_read: memory,
+                is_exceeded: AtomicBool::new(false),
+            };
+            let found = select(selection, cells, &bounded).await;
+            if !bounded.is_exceeded.load(Relaxed) {
+                return found;
+            }
+            memory.set(0)?;
+        }
         let (mut export, mut held, mut bytes) = (Export::new(selection, cells), Vec::new(), 0_u64);
         let too_late = |error| match error {
             ReadError::Unavailable(Unavailable(why)) if self.is_open() => {

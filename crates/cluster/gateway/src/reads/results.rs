@@ -3,6 +3,8 @@
 //!
 //! They are counted against a budget, of which one user may take half. One that outgrows it, or that
 //! fails, is given up and is not tried again for a while.
+//!
+//! One that is kept *on trial*, before it has been asked for twice, may take only part of that half.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -11,7 +13,7 @@ use std::time::Duration;
 use skewproof_control::{Version, is_kept, timing};
 use skewproof_hash::Map;
 use skewproof_net::lock;
-use skewproof_query::{Catalog, Row, Selection};
+use skewproof_query::{Catalog, Row, Selection, Value};
 use skewproof_serve::{Class, Recording, is_scan};
 use tokio::time::{Instant, sleep};
 
@@ -25,6 +27,14 @@ const KEYED_BYTES: usize = 32 << 10;
 const UNKEYED_BYTES: usize = 32 << 20;
 /// How often they are charged for their present sizes, and dropped if they are unused.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Most reads take fewer values than this from what is kept.
+const USUAL_VALUES: usize = 256;
+/// How long one is kept on trial.
+const TRIAL: Duration = Duration::from_secs(30);
+/// One that has been asked for this often is dropped after this many of its usual gaps, if that is
+/// sooner than usual, but is given at least this long.
+const MANY_ASKINGS: u32 = 256;
+const LEAST_LIFE: Duration = Duration::from_secs(10);
 
 /// Whether a result is small enough to keep or to share.
 pub fn is_small(rows: &[Row]) -> bool {
@@ -50,6 +60,21 @@ struct Usage {
     dropped_at: Instant,
     is_given_up: bool,
     charged_bytes: usize,
+    opened_at: Instant,
+    askings: u32,
+}
+
+impl Usage {
+    fn note_asking(&mut self, now: Instant) {
+        self.askings = self.askings.saturating_add(1);
+        let life = match self.askings {
+            _ if self.is_given_up => return,
+            1 => TRIAL,
+            ..MANY_ASKINGS => timing::KEPT_FOR,
+            askings => (now - self.opened_at) / askings * MANY_ASKINGS,
+        };
+        self.dropped_at = now + life.clamp(LEAST_LIFE, timing::KEPT_FOR);
+    }
 }
 
 #[derive(Default)]
@@ -91,16 +116,23 @@ impl Results {
     }
 
     /// Starts to keep those of `pieces` that are not kept, as far as the budget goes. `cost` is that
-    /// of reading them all plainly, which takes about as much memory as following them.
-    pub fn open(&self, poll: Poll<'_>, pieces: Vec<Selection>, cost: Cost) {
+    /// of reading them all plainly, which takes about as much memory as following them. Without it,
+    /// they are kept on trial.
+    pub fn open(&self, poll: Poll<'_>, pieces: &[Selection], cost: Option<Cost>) {
         let (user, not_before) = (&poll.asker.user, self.catalog(poll.client).1);
-        let (mut inner, share) = (lock(&self.inner), cost.peak_bytes / pieces.len().max(1));
+        let share = cost.map_or(0, |it| it.peak_bytes / pieces.len().max(1));
         for selection in pieces {
-            let base_bytes = share.max(match is_scan(&selection) {
+            let mut inner = lock(&self.inner);
+            let may_try = inner.charges.get(user) < Some(&(BUDGET_BYTES / 8 * 3));
+            if inner.kept.contains_key(selection) || (cost.is_none() && !may_try) {
+                continue;
+            }
+            let base_bytes = share.max(match is_scan(selection) {
+                true if cost.is_none() => continue,
                 true => UNKEYED_BYTES,
                 false => KEYED_BYTES,
             });
-            if !inner.kept.contains_key(&selection) && inner.charge(user, 0, base_bytes) {
+            if inner.charge(user, 0, base_bytes) {
                 let (mut subscriber, recording) = Recording::new(selection.clone(), not_before);
                 subscriber.class = Class::Polled;
                 subscriber.account = Some(poll.client.pools().subscriptions.account(user));
@@ -109,32 +141,33 @@ impl Results {
                     user: user.clone(),
                     recording,
                     usage: Mutex::new(Usage {
-                        dropped_at: Instant::now() + timing::KEPT_FOR,
+                        dropped_at: Instant::now() + cost.map_or(TRIAL, |_| timing::KEPT_FOR),
+                        opened_at: Instant::now(),
+                        askings: cost.map_or(0, |_| 2),
                         is_given_up: false,
                         charged_bytes: base_bytes,
                     }),
                     base_bytes,
                 });
-                inner.kept.insert(selection, kept);
+                inner.kept.insert(selection.clone(), kept);
+                drop(inner);
                 poll.client.place(subscriber);
             }
         }
     }
 
-    /// The rows of all of `pieces` at one version that suits `poll`, if they are all kept and come to
-    /// have such a version. It may wait for ever.
+    /// The rows of all of `kept`, end to end, at one version that suits `poll`, if they come to have one.
+    /// It may wait for ever, but for a first version only if it `awaits_first`.
     pub async fn read(
         &self,
         poll: Poll<'_>,
-        pieces: &[Selection],
-    ) -> Option<(Version, Vec<(Row, i64)>)> {
-        let (kept, view) = (self.find(pieces)?, &pieces.first()?.view);
-        for mut usage in kept
-            .iter()
-            .map(|it| lock(&it.usage))
-            .filter(|it| !it.is_given_up)
-        {
-            usage.dropped_at = Instant::now() + timing::KEPT_FOR;
+        kept: &[Arc<Kept>],
+        awaits_first: bool,
+    ) -> Option<(Version, Vec<Value>)> {
+        let (view, now) = (&kept.first()?.selection.view, Instant::now());
+        (kept.iter()).for_each(|it| lock(&it.usage).note_asking(now));
+        if !awaits_first && kept.iter().any(|it| it.recording.newest().is_none()) {
+            return None;
         }
         // A subscription outlives an ALTER and a replacement, and a version does not say which it
         // came before. So only versions that were cut under the present catalog are used.
@@ -147,13 +180,15 @@ impl Results {
         }
         let rows = loop {
             let mut common = Version::MAX;
-            for piece in &kept {
+            for piece in kept {
                 common = common.min(piece.recording.reach(version).await?);
             }
             version = if is_fixed { version } else { common };
-            let found = kept.iter().map(|piece| piece.recording.rows_at(version));
-            match Option::<Vec<_>>::from_iter(found) {
-                Some(rows) => break rows.into_iter().flatten().collect(),
+            let mut values = Vec::with_capacity(USUAL_VALUES);
+            let mut add =
+                |row: &[Value], copies| (0..copies).for_each(|_| values.extend_from_slice(row));
+            match (kept.iter()).try_for_each(|it| it.recording.visit_at(version, &mut add)) {
+                Some(()) => break values,
                 None if is_fixed => return None,
                 None => version += 1,
             }
@@ -202,6 +237,7 @@ pub(super) async fn sweep_for_ever(client: Client) {
     loop {
         sleep(SWEEP_INTERVAL).await;
         client.0.polls.coalescing.sweep();
+        client.0.polls.lookups.sweep();
         let now = Instant::now();
         for kept in results.all() {
             results.review(&kept, now);

@@ -233,7 +233,8 @@ pub(crate) fn check_dropped(
 fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
     let ids = (base.streams().map(|it| it.id))
         .chain(base.views().map(|it| it.id))
-        .chain(base.plain_views().map(|it| it.id));
+        .chain(base.plain_views().map(|it| it.id))
+        .chain(base.sinks.values().map(|it| it.id));
     ids.filter(|id| defined.dropped.contains(id)).collect()
 }
 

@@ -39,7 +39,7 @@ impl<'a> Fetcher<'a> {
     pub async fn targets_change(self, known: &ControlState, questions: &[Question]) {
         let (mut epoch, targets) = (known.layout.epoch, self.targets(known, questions));
         loop {
-            let state = (self.control.until(|state| state.layout.epoch != epoch)).await;
+            let state = self.control.layout_after(epoch).await;
             if self.targets(&state, questions) != targets {
                 return;
             }

@@ -33,6 +33,8 @@ const VERSIONS_ASKED: usize = 4;
 /// A dependent that is behind asks for up to this many, while its answers are small. Round trips are
 /// long to a worker on which some other view makes calls that cannot be paused.
 const MAX_VERSIONS_ASKED: usize = 32;
+/// Each question that waits costs both ends time, so very many ordinary dependents share this number.
+const VERSIONS_ASKED_BY_ALL: usize = 1024;
 const SMALL_ANSWERS_BYTES: i64 = 256 << 10;
 /// How many versions may be sent beyond the one that the dependent is known to have applied. Their
 /// frames are kept until then.
@@ -59,8 +61,17 @@ pub struct Live {
     pub slices: Slices,
     pub outlet: Rc<RefCell<Outlet>>,
     pub agenda: Rc<Agenda>,
-    /// The time that all jobs have taken for views that are not urgent.
-    pub time: Rc<Cell<Duration>>,
+    pub all: Rc<AllJobs>,
+}
+
+/// What a router's jobs for views that are not urgent have in common.
+#[derive(Default)]
+pub struct AllJobs {
+    /// The time that they have taken.
+    pub time: Cell<Duration>,
+    /// Once that has passed this, they wait for the router's next turn.
+    pub turn_ends: Cell<Duration>,
+    pub count: Cell<usize>,
 }
 
 /// One source's answers for one version.
@@ -77,10 +88,15 @@ impl Live {
         loop {
             let mut carrying = std::pin::pin!(self.carry(&sources));
             let Err(error) = std::future::poll_fn(|context| {
+                let is_ordinary = !self.agenda.is_urgent.get();
+                if is_ordinary && self.all.time.get() > self.all.turn_ends.get() {
+                    context.waker().wake_by_ref();
+                    return std::task::Poll::Pending;
+                }
                 let (started, poll) = (Instant::now(), carrying.as_mut().poll(context));
-                self.time.update(|time| {
-                    time + started.elapsed() * u32::from(!self.agenda.is_urgent.get())
-                });
+                self.all
+                    .time
+                    .update(|time| time + started.elapsed() * u32::from(is_ordinary));
                 poll
             })
             .await;
@@ -90,6 +106,13 @@ impl Live {
                 program.view().name
             );
             tokio::time::sleep(timing::MAX_READ_RETRY_PAUSE).await;
+        }
+    }
+
+    fn share_of_versions(&self) -> usize {
+        match self.agenda.is_urgent.get() {
+            true => usize::MAX,
+            false => (VERSIONS_ASKED_BY_ALL / self.all.count.get().max(1)).max(1),
         }
     }
 
@@ -113,7 +136,7 @@ impl Live {
         loop {
             while let Some(step) = self
                 .step_after(asked.len())
-                .filter(|_| asked.len() < window)
+                .filter(|_| asked.len() < window.min(self.share_of_versions()))
             {
                 asked.push_back(self.ask(sources, step, std::mem::take(&mut is_first)));
             }

@@ -23,7 +23,7 @@ mod questions;
 mod snapshot;
 mod source;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::rc::Rc;
@@ -37,10 +37,13 @@ use skewproof_net::Endpoint;
 use skewproof_query::OnError;
 use skewproof_transfer::{Jobs, Pace};
 
-use self::live::{Agenda, Live};
+use self::live::{Agenda, AllJobs, Live};
 use self::outlet::Outlet;
 pub use self::snapshot::Snapshot;
 use self::source::{Source, policy_of};
+
+/// Ordinary dependents keep the router from its other work for about this long at a time.
+const TURN: Duration = Duration::from_millis(2);
 
 /// The live derived streams of this router: one job for each dependent view.
 pub struct DerivedStreams {
@@ -52,7 +55,7 @@ pub struct DerivedStreams {
     dependents: BTreeMap<ViewId, Dependent>,
     /// The epoch of the last layout that was adopted, and the newest full version then.
     adopted: (u64, Version),
-    time: Rc<Cell<Duration>>,
+    all: Rc<AllJobs>,
 }
 
 /// A dependent that has cells which take its sources' changes.
@@ -77,18 +80,28 @@ impl DerivedStreams {
             jobs: Jobs::default(),
             dependents: BTreeMap::new(),
             adopted: (0, 0),
-            time: Rc::default(),
+            all: Rc::default(),
         }
     }
 
     /// Runs the jobs. Cancel-safe.
     pub async fn run(&mut self) -> Infallible {
-        (&mut self.jobs).await
+        self.all.count.set(self.dependents.len());
+        std::future::poll_fn(|context| {
+            self.all.turn_ends.set(self.all.time.get() + TURN);
+            std::pin::pin!(&mut self.jobs).poll(context)
+        })
+        .await
+    }
+
+    /// Whether the jobs have used up their last turn.
+    pub fn is_busy(&self) -> bool {
+        self.all.time.get() > self.all.turn_ends.get()
     }
 
     /// The time that the jobs have taken for views that are not urgent.
     pub fn time(&self) -> Duration {
-        self.time.get()
+        self.all.time.get()
     }
 
     /// Starts and stops jobs as views and partitions come and go, and tells them of new versions.
@@ -116,7 +129,7 @@ impl DerivedStreams {
             }
             Some(cut) => (layout
                 .framed(&cut.hold.stride)
-                .filter(|it| it.view.reads_views()))
+                .filter(|it| it.reads_views()))
             .for_each(|it| self.review(state, it)),
             None => {}
         }
@@ -181,7 +194,7 @@ impl DerivedStreams {
                 slices: self.slices.clone(),
                 outlet: outlet.clone(),
                 agenda: agenda.clone(),
-                time: self.time.clone(),
+                all: self.all.clone(),
             };
             self.jobs.start(
                 view,

@@ -1,33 +1,31 @@
 //! Routes one stride for all the views that are not prompt, and decodes its records only once.
 //!
 //! The views go in order of what they cost last time, so that a router which cannot do them all in time
-//! leaves out the costliest. Those are deferred, and so is one that uses up its allowance, that has too
-//! many rows for one message, or whose stream has a large statement.
+//! leaves out the costliest. Those are *owed* the stride (see `arrears.rs`). A view is deferred instead if
+//! it uses up its allowance, has too many rows for one message, or reads a stream with a large statement.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::RecordBatch;
-use arrow::compute::concat_batches;
+use futures::FutureExt;
+use futures::future::join_all;
 use skewproof_control::{Cut, Deployment, Layout, ViewId, WorkerId, timing};
 use skewproof_input::{Fresh, Malformed};
-use skewproof_join::{Inputs, Projector};
-use skewproof_net::{LateRows, Section};
-use skewproof_transfer::{Pace, Routable};
+use skewproof_net::{LateRows, lock};
+use skewproof_transfer::Pace;
 use tokio::time::Instant;
 
-use super::sieve::{Records, Sieve};
-use crate::frames::{CompiledView, MAX_FRAMES_BYTES, SMALL_VIEW_BYTES, fed_cells};
+use super::routing::{Progress, Routing};
+use crate::crew::Crew;
+use crate::frames::CompiledView;
 use crate::partition_reader::Closed;
-use crate::triage::Cost;
+use crate::sifting::{Decoded, Sifter};
 
-/// A view's work on this many records is not interrupted.
-const BATCH_RECORDS: usize = 32 << 10;
+/// A pass that is expected to take longer than this is given to other threads.
+const LONG_PASS: Duration = Duration::from_millis(20);
 /// A stride whose records take more than this is not decoded at once, so all its views are deferred.
 const MAX_DECODED_BYTES: usize = 512 << 20;
-/// A view that has used up its allowance is deferred for this many further strides.
-const RESTS: u32 = 8;
 
 /// The input of one stride.
 pub struct Pass {
@@ -41,12 +39,17 @@ pub struct Pass {
 /// What a router keeps for a view between passes.
 pub struct Strider {
     pub compiled: CompiledView,
-    /// One for each input.
-    sieves: Vec<Sieve>,
-    /// The streams and the slots that it reads.
-    read: Vec<(u64, usize)>,
-    last_time: Duration,
-    rests: u32,
+    pub sifter: Sifter,
+    pub last_time: Duration,
+    pub rests: u32,
+}
+
+/// Which views a pass is for.
+pub enum Visit {
+    /// All, except that these are owed an earlier stride.
+    First(BTreeSet<ViewId>),
+    /// These, to which it is owed.
+    Again(BTreeSet<ViewId>),
 }
 
 /// What a pass has done.
@@ -54,25 +57,15 @@ pub struct Strider {
 pub struct Outcome {
     pub rows: BTreeMap<WorkerId, LateRows>,
     pub deferred: Vec<ViewId>,
+    pub owed: Vec<ViewId>,
     pub time: Duration,
 }
 
-/// Each stream's records, with the places of their partitions in the pass.
-type Decoded = BTreeMap<u64, Vec<(usize, Records)>>;
-
 impl Strider {
     fn new(deployment: &Deployment) -> Self {
-        let (compiled, view) = (CompiledView::new(deployment), &deployment.view);
-        let read = view.inputs().flat_map(|input| {
-            let columns = compiled.program().columns_read_from(input).into_iter();
-            columns.map(move |column| (input.stream.id, input.stream.slot(column)))
-        });
+        let compiled = CompiledView::new(deployment);
         Self {
-            sieves: view.inputs().map(|input| Sieve::new(view, input)).collect(),
-            // A view that reads no column still needs the records' number.
-            read: read
-                .chain(view.streams().map(|it| (it.id, usize::MAX)))
-                .collect(),
+            sifter: Sifter::new(compiled.program()),
             compiled,
             last_time: Duration::ZERO,
             rests: 0,
@@ -85,17 +78,24 @@ impl Pass {
         self.partitions.iter().flat_map(|closed| &closed.entries)
     }
 
+    /// The size of its input, packed.
+    pub fn bytes(&self) -> usize {
+        size_of::<Self>() + self.entries().map(Fresh::bytes).sum::<usize>()
+    }
+
     pub async fn run(
         &self,
+        visit: &Visit,
         striders: &mut BTreeMap<ViewId, Strider>,
         pace: &Pace,
+        crew: &Crew,
     ) -> Result<Outcome, Malformed> {
         let (layout, mut outcome) = (&self.layout, Outcome::default());
-        let (order, read) = self.choose(striders, &mut outcome.deferred, pace).await;
-        let (mut decoded, records) = (
-            self.decode(&read, pace).await?,
-            self.entries().map(Fresh::records).sum(),
-        );
+        let (order, read) = self.choose(visit, striders, &mut outcome, pace).await;
+        let is_first = matches!(visit, Visit::First(_));
+        let lists = Vec::from_iter(self.partitions.iter().map(|it| &it.entries[..]));
+        let decoded = Decoded::new(&lists, &read, pace).await?;
+        let records = self.entries().map(Fresh::records).sum();
         let empty = Vec::from_iter(self.partitions.iter().map(|it| (it.partition, Vec::new())));
         for (&worker, _) in layout
             .workers
@@ -113,51 +113,64 @@ impl Pass {
                 },
             );
         }
-        let mut all_bytes = 0;
-        for (_, id) in order {
-            let (deployment, strider) = (&layout.views[&id], striders.get_mut(&id));
+        let is_long = order.iter().map(|(time, _)| *time).sum::<Duration>() > LONG_PASS;
+        let waiting = order
+            .iter()
+            .filter_map(|(_, id)| striders.remove_entry(id))
+            .collect();
+        let routing = Arc::new(Routing {
+            layout: layout.clone(),
+            version: self.cut.version,
+            decoded,
+            records,
             // With no critical view, the whole cluster waits for the pass instead.
-            let is_overdue =
-                layout.has_critical() && self.ended_at.elapsed() > timing::LATE_ROWS_DUE_AFTER;
-            let Some(strider) = strider.filter(|_| !is_overdue) else {
-                outcome.deferred.push(id);
-                continue;
-            };
-            let (mut cost, room) = (
-                Cost::new(layout, deployment, records),
-                MAX_FRAMES_BYTES.saturating_sub(all_bytes),
-            );
-            let routed = self
-                .route(
-                    strider,
-                    &mut decoded,
-                    &mut cost,
-                    room.max(SMALL_VIEW_BYTES),
-                    pace,
-                )
-                .await;
-            pace.charge(id, cost.time());
-            outcome.time += cost.time();
-            (strider.last_time, strider.rests) =
-                (cost.time(), RESTS * u32::from(cost.is_exhausted()));
-            outcome.deferred.extend(routed.is_none().then_some(id));
-            for (worker, part, section) in routed.into_iter().flatten() {
-                all_bytes += section.rows.len();
-                (outcome.rows.entry(worker))
-                    .and_modify(|rows| rows.partitions[part].1.push(section));
+            deadline: (is_first && layout.has_critical())
+                .then(|| self.ended_at + timing::LATE_ROWS_DUE_AFTER),
+            progress: Progress {
+                waiting,
+                outcome,
+                ..Progress::default()
             }
+            .into(),
+        });
+        let help =
+            |routing: Arc<Routing>| crew.run(move || routing.work(async || {}).now_or_never());
+        join_all(
+            std::iter::repeat_n(routing.clone(), crew.size() * usize::from(is_long)).map(help),
+        )
+        .await;
+        routing.work(async || pace.step().await).await;
+        let Progress {
+            waiting,
+            done,
+            mut outcome,
+            ..
+        } = std::mem::take(&mut *lock(&routing.progress));
+        for (id, strider) in &done {
+            pace.charge(*id, strider.last_time);
+            outcome.time += strider.last_time;
         }
-        outcome.deferred.sort_unstable();
-        (outcome.rows.values_mut()).for_each(|rows| rows.deferred.clone_from(&outcome.deferred));
+        outcome.owed.extend(waiting.iter().map(|(id, _)| *id));
+        striders.extend(done.into_iter().chain(waiting));
+        // A thread that has panicked has not given back the view that it was routing.
+        outcome.deferred.extend(
+            order
+                .iter()
+                .map(|(_, id)| id)
+                .filter(|id| !striders.contains_key(id)),
+        );
+        let left_out = BTreeSet::from_iter(outcome.deferred.iter().chain(&outcome.owed).copied());
+        (outcome.rows.values_mut()).for_each(|rows| rows.deferred.extend(&left_out));
         Ok(outcome)
     }
 
     /// The views to route, cheapest first, and the columns that they read. The others that have records
-    /// are `deferred`.
+    /// are noted in `outcome`.
     async fn choose(
         &self,
+        visit: &Visit,
         striders: &mut BTreeMap<ViewId, Strider>,
-        deferred: &mut Vec<ViewId>,
+        outcome: &mut Outcome,
         pace: &Pace,
     ) -> (Vec<(Duration, ViewId)>, BTreeSet<(u64, usize)>) {
         let is_huge = self
@@ -172,13 +185,22 @@ impl Pass {
                 *is_large.entry(id).or_default() |= is_huge || fresh.is_large()
             });
         }
-        striders.retain(|id, _| self.layout.views.contains_key(id));
+        let views = match visit {
+            Visit::First(_) => {
+                striders.retain(|id, _| self.layout.views.contains_key(id));
+                Vec::from_iter(self.layout.views.iter())
+            }
+            Visit::Again(views) => views
+                .iter()
+                .map(|id| (id, &self.layout.views[id]))
+                .collect(),
+        };
         let (mut order, mut read) = (Vec::new(), BTreeSet::new());
-        for (&id, deployment) in &self.layout.views {
+        for (&id, deployment) in views {
             let sizes = deployment
-                .view
-                .streams()
-                .filter_map(|it| is_large.get(&it.id));
+                .logged_streams()
+                .iter()
+                .filter_map(|it| is_large.get(it));
             let is_fed = deployment
                 .all_grids()
                 .any(|it| it.born < self.cut.version && self.cut.version <= it.until);
@@ -193,117 +215,19 @@ impl Pass {
                 .or_insert_with(|| Strider::new(deployment));
             if has_large || strider.rests > 0 {
                 strider.rests = strider.rests.saturating_sub(1);
-                deferred.push(id);
+                outcome.deferred.push(id);
+            } else if matches!(visit, Visit::First(behind) if behind.contains(&id)) {
+                outcome.owed.push(id);
             } else {
                 strider.compiled.adopt(deployment);
-                read.extend(&strider.read);
+                read.extend(&strider.sifter.read);
                 order.push((strider.last_time, id));
             }
             pace.step().await;
         }
-        order.sort_unstable();
-        (order, read)
-    }
-
-    async fn decode(
-        &self,
-        read: &BTreeSet<(u64, usize)>,
-        pace: &Pace,
-    ) -> Result<Decoded, Malformed> {
-        let mut decoded = Decoded::new();
-        let is_read = |stream| read.range((stream, 0)..(stream + 1, 0)).next().is_some();
-        for (part, closed) in self.partitions.iter().enumerate() {
-            let mut open = BTreeMap::<u64, (Vec<RecordBatch>, usize)>::new();
-            let mut close = |stream, batches: Vec<RecordBatch>| {
-                let whole = batches
-                    .first()
-                    .and_then(|it| concat_batches(it.schema_ref(), &batches).ok());
-                let batches = whole.map_or(batches, |whole| vec![whole]).into_iter();
-                decoded
-                    .entry(stream)
-                    .or_default()
-                    .extend(batches.map(|it| (part, Records::new(it))));
-            };
-            for entry in closed
-                .entries
-                .iter()
-                .filter(|it| it.streams().any(|(id, _)| is_read(id)))
-            {
-                entry.decode(
-                    |stream, slot| read.contains(&(stream, slot)),
-                    |stream, batch| {
-                        for first in (0..batch.num_rows()).step_by(BATCH_RECORDS) {
-                            let (batch, (batches, rows)) = (
-                                batch.slice(first, BATCH_RECORDS.min(batch.num_rows() - first)),
-                                open.entry(stream).or_default(),
-                            );
-                            if *rows + batch.num_rows() > BATCH_RECORDS
-                                || batches
-                                    .last()
-                                    .is_some_and(|it| it.schema_ref() != batch.schema_ref())
-                            {
-                                close(stream, std::mem::take(batches));
-                                *rows = 0;
-                            }
-                            *rows += batch.num_rows();
-                            batches.push(batch);
-                        }
-                    },
-                )?;
-                pace.step().await;
-            }
-            open.into_iter()
-                .for_each(|(stream, (batches, _))| close(stream, batches));
-        }
-        Ok(decoded)
-    }
-
-    /// A view's sections, each with its worker and the place of its partition. `None` if they take too
-    /// long, or more than `room` bytes.
-    async fn route(
-        &self,
-        Strider {
-            compiled, sieves, ..
-        }: &mut Strider,
-        decoded: &mut Decoded,
-        cost: &mut Cost,
-        room: usize,
-        pace: &Pace,
-    ) -> Option<Vec<(WorkerId, usize, Section)>> {
-        let (program, mut sections, mut bytes) = (compiled.program().clone(), Vec::new(), 0);
-        let fed = std::cell::LazyCell::new(|| {
-            fed_cells(&self.layout.views[&program.view().id], self.cut.version)
+        order.sort_by_cached_key(|&(time, id)| {
+            (!self.layout.views[&id].may_be_only_copy(), time, id)
         });
-        for (input, sieve) in program.view().inputs().zip(&*sieves) {
-            for (part, records) in decoded.get_mut(&input.stream.id).into_iter().flatten() {
-                let Some(batch) = records.through(sieve) else {
-                    continue;
-                };
-                cost.attempt(&mut || {
-                    let mut take = |inputs: Inputs| {
-                        if !inputs.is_empty() {
-                            compiled.route(
-                                &Routable::new(program.view(), inputs),
-                                &fed,
-                                |_, worker, section| {
-                                    bytes += section.rows.len();
-                                    sections.push((worker, *part, section));
-                                },
-                            );
-                        }
-                    };
-                    let mut projector =
-                        Projector::of_input(&program, input, batch.num_rows(), BATCH_RECORDS);
-                    projector.push(&input.stream.conform(&batch), &mut take);
-                    take(projector.finish());
-                });
-                if cost.is_exhausted() || bytes > room {
-                    return None;
-                }
-                pace.step().await;
-            }
-        }
-        pace.step().await;
-        Some(sections)
+        (order, read)
     }
 }

@@ -8,7 +8,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use serde::{Serialize, de::DeserializeOwned};
 use skewproof_checkpoint::{Error, Lifetime, PackUsage, PackWriter, Store, Unavailable};
-use skewproof_control::{Blob, GridId, Version, timing};
+use skewproof_control::{Blob, GridId, Version, ViewId, timing};
 use skewproof_net::{Endpoint, Outcome, SourceReport};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
@@ -59,9 +59,14 @@ impl Blobs {
         format!("{node} cannot write to the store: {error}")
     }
 
-    pub(crate) fn pack_writer(&self, group: (Version, Lifetime), spread: Duration) -> PackWriter {
+    pub(crate) fn pack_writer(
+        &self,
+        group: (Version, Lifetime),
+        view: ViewId,
+        spread: Duration,
+    ) -> PackWriter {
         let endpoint = self.endpoint.clone();
-        (self.store()).pack_writer(group, spread, move || endpoint.unique())
+        (self.store()).pack_writer(group, (view, spread), move || endpoint.unique())
     }
 
     pub(crate) fn pack_usage(&self) -> &PackUsage {
@@ -92,14 +97,15 @@ impl Blobs {
             match read {
                 Ok(value) => return Ok(value),
                 Err(Error::Damaged(why)) => return Err(why),
-                Err(error) if Instant::now() >= overdue_at => {
-                    self.report_failure(error.to_string());
-                    self.doubt.notify_one();
+                Err(error) => {
+                    if pause == timing::FIRST_STORE_RETRY_PAUSE {
+                        tracing::warn!("waiting to read a checkpoint: {error}");
+                    }
+                    if Instant::now() >= overdue_at {
+                        self.report_failure(error.to_string());
+                        self.doubt.notify_one();
+                    }
                 }
-                Err(error) if pause == timing::FIRST_STORE_RETRY_PAUSE => {
-                    tracing::warn!("waiting to read a checkpoint: {error}");
-                }
-                Err(_) => {}
             }
             sleep(pause).await;
             pause = timing::MAX_STORE_RETRY_PAUSE.min(2 * pause);
@@ -135,6 +141,7 @@ impl Blobs {
             while store.objects_read() == read_before {
                 if waited >= timing::STORE_TIMEOUT {
                     self.report_failure(error.clone());
+                    self.endpoint.report().lacks_marker = true;
                 }
                 // Earlier probes go on, since the store may only be slow.
                 probes.push(store.marked());
@@ -146,6 +153,20 @@ impl Blobs {
                 let pause = timing::MAX_STORE_RETRY_PAUSE;
                 let _ = tokio::join!(timeout(pause, answers), sleep(pause));
                 waited += pause;
+            }
+            self.endpoint.report().lacks_marker = false;
+        }
+    }
+
+    /// Reads the store's marker now and then while that `is_wanted`, and reports each success.
+    pub async fn keep_vouching(&self, is_wanted: impl Fn() -> bool) -> Infallible {
+        loop {
+            sleep(timing::MAX_STORE_RETRY_PAUSE).await;
+            if is_wanted()
+                && let Ok(Ok(Some(_))) =
+                    timeout(timing::MAX_STORE_RETRY_PAUSE, self.store().marked()).await
+            {
+                self.endpoint.report().marker_reads += 1;
             }
         }
     }

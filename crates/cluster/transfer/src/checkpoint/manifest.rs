@@ -2,7 +2,8 @@
 //!
 //! A manifest is an extent that holds a [`Stored`]. A page is an extent that holds a list of the byte strings
 //! that `Inputs::save` writes. A frozen page holds one string instead, which says where its rows are in a
-//! segment, and the segment is an extent of its own.
+//! segment, and the segment is an extent of its own. A cell that can be attached has pages of results too, which
+//! are numbered like further aliases.
 //!
 //! In stored format 25 a manifest was a blob that named a blob of [`OldPages`] for each page.
 
@@ -11,6 +12,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skewproof_checkpoint::{Blob, Error, Extent, Part, PendingExtent, Store};
+use skewproof_control::STORED;
+use skewproof_hypercube::{CellIndex, Plan};
 
 /// A page's alias and its number in the cell.
 pub type PageName = (usize, u32);
@@ -27,6 +30,8 @@ pub struct Manifest<P = Extent> {
     /// If there are any, the cell's plan and its index there, in the format of the control log. A segment
     /// also has the rows that other cells own, and those must be left out when it is read.
     pub(crate) owner: Option<Bytes>,
+    /// The cell's time, if it can be attached. Its hot pages then have other cells' rows too.
+    pub(crate) time_micros: Option<i64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -60,6 +65,7 @@ impl<P> Default for Manifest<P> {
             pages: BTreeMap::new(),
             segments: BTreeMap::new(),
             owner: None,
+            time_micros: None,
         }
     }
 }
@@ -81,6 +87,7 @@ impl<P> Manifest<P> {
             pages: Option::from_iter(self.pages.iter().map(page))?,
             segments: Option::from_iter(self.segments.iter().map(segment))?,
             owner: self.owner.clone(),
+            time_micros: self.time_micros,
         })
     }
 }
@@ -106,6 +113,20 @@ impl Manifest<Draft> {
 }
 
 impl Manifest {
+    /// The plan and the index of a cell that has segments.
+    pub(crate) fn place(&self) -> Result<(Plan, CellIndex), String> {
+        (STORED.decode(self.owner.as_deref().unwrap_or_default())).map_err(|why| why.to_string())
+    }
+
+    pub(crate) fn addresses(&self) -> Vec<(Extent, PageName)> {
+        Vec::from_iter(self.pages.iter().map(|(name, page)| (page.content, *name)))
+    }
+
+    pub(crate) fn segment(&self, number: u64) -> Result<Extent, String> {
+        (self.segments.get(&number).copied())
+            .ok_or_else(|| "a manifest does not list all its segments".into())
+    }
+
     /// Reads the manifest at `address`.
     pub async fn read(store: &Store, address: Extent) -> Result<Self, Error> {
         let Some(part) = address.part else {

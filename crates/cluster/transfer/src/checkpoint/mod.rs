@@ -1,7 +1,9 @@
 //! Saving a cell's pages to the checkpoint store, and restoring them into the cells of a build.
 
+mod attacher;
 pub mod blobs;
 pub mod manifest;
+pub mod moved;
+mod reading;
 pub mod restorer;
 pub mod saver;
-mod segments;

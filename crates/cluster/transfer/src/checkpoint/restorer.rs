@@ -3,28 +3,37 @@
 //! A new cell's worker reads the saved cell at the same index. If the plan has not changed since the
 //! checkpoint, that has nearly all its rows, so they cross the network only once, from the store. Other
 //! workers search the saved cells that may hold the rest.
+//!
+//! A cell with segments also saves copies of rows that other cells own. Those are left out here, so a checkpoint
+//! still gives each row once. A new cell that is attached (see `attacher.rs`) has every row that it held, so it is
+//! sent only the others.
 
+use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, stream};
-use skewproof_checkpoint::{Error, Extent, Store};
+use skewproof_checkpoint::Extent;
 use skewproof_control::{GridId, Subject, Version};
-use skewproof_hypercube::Routes;
-use skewproof_join::{Program, SegmentFile};
+use skewproof_hypercube::{CellIndex, Routes, Transfer};
+use skewproof_join::{Inputs, Malformed, Program, join_graph};
 use skewproof_net::Outcome;
 use tokio::time::Instant;
 
-use crate::checkpoint::manifest::{OldPages, PageName};
-use crate::checkpoint::segments::SavedSegment;
-use crate::{Blobs, Manifest, Pace, Routable, StateSender};
+use crate::checkpoint::moved::Attached;
+use crate::checkpoint::reading::{Fetch, READ_AHEAD, Reader};
+use crate::{Blobs, Manifest, Pace, Routable, StateSender, owned_by};
 
-/// Pages are fetched in runs of about this size, and so many runs at once.
-const RUN_BYTES: u64 = 4 << 20;
-const READ_AHEAD: usize = 4;
+/// Picks the rows that a saved cell owned, if it has saved others too.
+pub(super) type Owned = Option<Rc<Transfer>>;
 
-/// Some pages in one pack, in its order.
-type Run = [(Extent, PageName)];
+/// Which of the new cells that need a row are sent it.
+pub(super) enum Recipients {
+    All,
+    Only(CellIndex),
+    /// All but those of these attached cells that held it, under the plan with these routes.
+    Lacking(BTreeSet<CellIndex>, Routes),
+}
 
 /// One history source that reads from a checkpoint.
 pub struct Restorer {
@@ -44,141 +53,167 @@ pub struct Restorer {
     pub source: (GridId, usize),
 }
 
+pub(super) fn text(why: Malformed) -> String {
+    why.to_string()
+}
+
 impl Restorer {
     /// Delivers the pages of the given aliases from each manifest of the checkpoint at `version`.
-    pub async fn restore(
+    pub async fn restore(self, version: Version, manifests: Vec<(Extent, Vec<usize>)>) -> Outcome {
+        self.restore_beside(None, version, manifests).await
+    }
+
+    /// The same in a build that may attach some of its cells.
+    pub async fn restore_beside(
         mut self,
+        attached: Option<Attached>,
         version: Version,
         manifests: Vec<(Extent, Vec<usize>)>,
     ) -> Outcome {
         let started = Instant::now();
-        let carried = self.carry_all(manifests).await;
+        let carried = self.carry_all(attached, manifests).await;
         let (view, took) = (&self.program.view().name, started.elapsed());
         tracing::debug!(%view, version, ?took, "a part of a checkpoint has been read");
+        self.conclude(version, carried).await
+    }
+
+    pub(super) async fn conclude(
+        self,
+        checkpoint: Version,
+        carried: Result<(), String>,
+    ) -> Outcome {
         match carried {
             Ok(()) => self.state_sender.finish().await,
             Err(why) => Outcome::Damaged {
                 subject: Subject::View(self.program.view().id),
-                checkpoint: version,
+                checkpoint,
                 why,
             },
         }
     }
 
-    async fn carry_all(&mut self, manifests: Vec<(Extent, Vec<usize>)>) -> Result<(), String> {
-        let (blobs, source) = (&self.blobs.clone(), self.source);
-        let reader = self.saved_by.as_ref().unwrap_or(&self.program).clone();
-        let (mut wanted, mut frozen) = (Vec::new(), Vec::new());
-        let read = async |(address, aliases): (Extent, Vec<usize>)| {
-            let read = async |store: &Store| Manifest::read(store, address).await;
-            (blobs.retrying_for(source, read).await, aliases)
-        };
-        let mut manifests = stream::iter(manifests).map(read).buffered(READ_AHEAD);
-        while let Some((manifest, aliases)) = manifests.next().await {
-            let mut manifest = manifest?;
-            (manifest.pages).retain(|(alias, _), _| aliases.contains(alias));
-            let hot = manifest.pages.iter().filter(|(_, it)| it.segment.is_none());
-            wanted.extend(hot.map(|(name, page)| (page.content, *name)));
-            frozen.extend(SavedSegment::all_in(&manifest, reader.view())?);
-        }
-        wanted.sort_unstable();
-        // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
-        let (sender, mut arrivals) = tokio::sync::mpsc::channel(READ_AHEAD);
-        let hot = runs(&wanted).into_iter().map(|run| (run, None));
-        let jobs = Vec::from_iter(hot.chain(frozen.iter().map(|it| (&it.pages[..], Some(it)))));
-        let reading = async move {
-            let read = |&(pages, segment)| {
-                blobs.retrying_for(source, async move |store| {
-                    read_pages(store, pages, segment).await
-                })
-            };
-            for batch in jobs.chunks(READ_AHEAD) {
-                for arrival in futures::future::join_all(batch.iter().map(read)).await {
-                    (sender.send(arrival).await).map_err(|gone| gone.to_string())?;
-                }
-            }
-            Ok(())
-        };
-        let delivering = async {
-            while let Some(arrival) = arrivals.recv().await {
-                let (pages, segment) = arrival?;
-                for ((alias, _), bytes) in pages {
-                    let strings = match &segment {
-                        Some((saved, file)) => saved.own_rows(&reader, alias, file, &bytes)?,
-                        None => vec![bytes],
-                    };
-                    for rows in strings {
-                        self.carry(alias, &rows).await?;
-                    }
-                    self.pace.step().await;
-                }
-            }
-            Ok::<(), String>(())
-        };
-        futures::future::try_join(reading, delivering)
-            .await
-            .map(drop)
+    pub(super) fn reader(&self) -> Reader {
+        Reader(self.blobs.clone(), self.source)
     }
 
-    async fn carry(&mut self, alias: usize, rows: &[u8]) -> Result<(), String> {
-        let reader = self.saved_by.as_ref().unwrap_or(&self.program);
-        let inputs = reader
-            .read_saved(alias, rows)
-            .and_then(|it| self.program.inherit(reader, it));
-        for inputs in inputs.map_err(|why| why.to_string())? {
-            let routable = Routable::new(self.program.view(), inputs);
-            let split = routable.split(self.state_sender.cells(), &self.routes);
-            self.state_sender.carry(split).await;
+    /// The program that the rows were saved with.
+    fn saver(&self) -> Arc<Program> {
+        self.saved_by.as_ref().unwrap_or(&self.program).clone()
+    }
+
+    async fn carry_all(
+        &mut self,
+        attached: Option<Attached>,
+        manifests: Vec<(Extent, Vec<usize>)>,
+    ) -> Result<(), String> {
+        let (reader, graph) = (&self.reader(), join_graph(self.saver().view()));
+        let mut recipients = Recipients::All;
+        if let Some(attached) = &attached
+            && (manifests.iter().flat_map(|it| &it.1)).any(|it| self.program.is_attached(*it))
+        {
+            let (plan, _) = reader.manifest(attached.manifest).await?.place()?;
+            recipients = Recipients::Lacking(attached.cells.clone(), Routes::new(&graph, &plan));
+        }
+        let read = async |(address, aliases): (Extent, Vec<usize>)| {
+            let mut manifest = reader.manifest(address).await?;
+            (manifest.pages).retain(|(alias, _), _| aliases.contains(alias));
+            Ok::<_, String>(manifest)
+        };
+        let manifests = stream::iter(manifests).map(read).buffered(READ_AHEAD);
+        let (mut plain, mut fetches) = (Vec::new(), Vec::new());
+        for manifest in manifests.collect::<Vec<_>>().await {
+            let mut manifest = manifest?;
+            if manifest.owner.is_none() {
+                plain.extend(manifest.addresses());
+                continue;
+            }
+            let (plan, index) = manifest.place()?;
+            let owned = Some(Rc::new(owned_by(&graph, &plan, index)));
+            if let Some(attached) = &attached {
+                let pages = attached.take_searched(&self.program, &mut manifest, (&plan, index));
+                (self.carry_moved(attached, &pages, (&owned, &recipients))).await?;
+            }
+            fetches.extend(fetches_of(&manifest, &owned)?);
+        }
+        fetches.splice(..0, Fetch::all(plain, &None));
+        self.carry_fetched(&fetches, &recipients).await
+    }
+
+    pub(super) async fn carry_fetched(
+        &mut self,
+        fetches: &[Fetch<Owned>],
+        recipients: &Recipients,
+    ) -> Result<(), String> {
+        let (reader, saver) = (self.reader(), self.saver());
+        let carrying = reader.visit(fetches, async |(alias, _), bytes, segment, owned| {
+            let inputs = match segment {
+                Some(file) => {
+                    (saver.frozen_page(alias, file.clone(), &bytes)).map(|it| it.inputs())
+                }
+                None => saver.read_saved(alias, &bytes),
+            };
+            self.carry(inputs.map_err(text)?, (owned, recipients)).await
+        });
+        carrying.await
+    }
+
+    /// Sends on the rows of one page.
+    pub(super) async fn carry(
+        &mut self,
+        saved: Inputs,
+        (owned, recipients): (&Owned, &Recipients),
+    ) -> Result<(), String> {
+        let (saver, alias) = (self.saver(), saved.alias());
+        let pieces = match owned {
+            Some(owned) => {
+                let own = Routable::new(saver.view(), saved)
+                    .hand_over(1, owned)
+                    .save_in_pieces(0);
+                Result::from_iter(own.iter().map(|it| saver.read_saved(alias, it))).map_err(text)?
+            }
+            None => vec![saved],
+        };
+        for piece in pieces {
+            for inputs in self.program.inherit(&saver, piece).map_err(text)? {
+                let (rows, cells) = (
+                    Routable::new(self.program.view(), inputs),
+                    self.state_sender.cells(),
+                );
+                let needed = rows.split(cells, &self.routes);
+                let sent = match recipients {
+                    Recipients::Only(cell) => needed.only_for(|it| it == *cell),
+                    Recipients::Lacking(attached, routes) if self.program.is_attached(alias) => {
+                        needed.without(
+                            &rows
+                                .split(cells, routes)
+                                .only_for(|it| attached.contains(&it)),
+                        )
+                    }
+                    Recipients::All | Recipients::Lacking(..) => needed,
+                };
+                self.state_sender.carry(sent).await;
+            }
         }
         self.pace.step().await;
         Ok(())
     }
 }
 
-/// Divides sorted pages into runs. A blob of stored format 25 can only be read whole.
-fn runs(pages: &Run) -> Vec<&Run> {
-    let mut bytes = 0;
-    let goes_on = |(last, _): &(Extent, _), (next, _): &(Extent, _)| {
-        bytes += last.part.map_or(0, |_| last.bytes());
-        let goes_on = last.blob == next.blob && bytes < RUN_BYTES;
-        bytes *= u64::from(goes_on);
-        goes_on
-    };
-    pages.chunk_by(goes_on).collect()
-}
-
-/// Reads some sorted pages, and the segment that they refer to if they are frozen.
-async fn read_pages<'a>(
-    store: &Store,
-    pages: &Run,
-    segment: Option<&'a SavedSegment>,
-) -> Result<(OldPages, Option<(&'a SavedSegment, Arc<dyn SegmentFile>)>), Error> {
-    let strings = futures::future::try_join_all(runs(pages).iter().map(|it| read_run(store, it)));
-    let strings = strings.await?.concat();
-    match segment {
-        Some(segment) => Ok((strings, Some((segment, segment.fetch(store).await?)))),
-        None => Ok((strings, None)),
+/// All the pages of a manifest, with their segments.
+pub(super) fn fetches_of(manifest: &Manifest, owned: &Owned) -> Result<Vec<Fetch<Owned>>, String> {
+    let (mut by_segment, mut fetches) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for (name, page) in &manifest.pages {
+        (by_segment.entry(page.segment).or_default()).push((page.content, *name));
     }
-}
-
-/// The byte strings that a run's pages consist of.
-async fn read_run(store: &Store, run: &Run) -> Result<OldPages, Error> {
-    let blob = run[0].0.blob;
-    let Some(parts) = Option::<Vec<_>>::from_iter(run.iter().map(|(extent, _)| extent.part)) else {
-        // The blob's other pages have since been rewritten, or are not needed.
-        let mut pages = store.get::<OldPages>(blob).await?;
-        pages.retain(|(name, _)| run.iter().any(|(_, wanted)| wanted == name));
-        return match (run.iter()).all(|(_, wanted)| pages.iter().any(|(name, _)| wanted == name)) {
-            true => Ok(pages),
-            false => Err(Error::Damaged(
-                "a blob lacks pages that its manifest lists".into(),
+    for (segment, pages) in by_segment {
+        match segment {
+            Some(it) => fetches.push(Fetch::with_segment(
+                pages,
+                manifest.segment(it)?,
+                owned.clone(),
             )),
-        };
-    };
-    let mut pages = Vec::new();
-    for ((_, name), content) in run.iter().zip(store.get_parts(blob, &parts).await?) {
-        let strings: Vec<Bytes> = Extent::decode(&content).map_err(Error::Damaged)?;
-        pages.extend(strings.into_iter().map(|bytes| (*name, bytes)));
+            None => fetches.extend(Fetch::all(pages, owned)),
+        }
     }
-    Ok(pages)
+    Ok(fetches)
 }

@@ -1,7 +1,8 @@
 //! Writes one cell's part of a checkpoint to the store.
 //!
 //! When several cells hold a copy of a row, only the first of them, its *owner*, saves it. The
-//! checkpoint therefore holds each row once.
+//! checkpoint therefore holds each row once. But a cell with frozen rows saves its copies and its results too, so
+//! that it can be attached (see `attacher.rs`).
 //!
 //! A page is written if it has changed since the cell's base, or if the pack that holds it is being emptied.
 //! A cell that has no such page writes nothing, and reports its old manifest. A frozen page is only a
@@ -17,12 +18,12 @@ use std::time::Duration;
 use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
 use skewproof_control::{Blob, CellId, STORED, Version};
 use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_join::{Page, Program, join_graph};
+use skewproof_join::{Cell, Page, Program, join_graph};
 use tokio::time::{Instant, sleep_until};
 
 use crate::checkpoint::manifest::{Draft, PageName, SavedPage};
 use crate::shelf::Segment;
-use crate::{Blobs, Manifest, Pace, Routable, owned_by};
+use crate::{Blobs, Manifest, Pace, Routable, RoutedRows, owned_by};
 
 /// About this much of one cell lies side by side in a pack, and can be read in one request.
 const RUN_BYTES: usize = 2 << 20;
@@ -40,9 +41,48 @@ pub struct Base {
 }
 
 impl Base {
+    /// For a cell that has been attached. Its pages are new, but the checkpoint at `version` has its segments.
+    pub(crate) fn of_segments(
+        version: Version,
+        address: Extent,
+        segments: BTreeMap<u64, Extent>,
+    ) -> Self {
+        Self {
+            version,
+            address,
+            manifest: Arc::new(Manifest {
+                segments,
+                ..Manifest::default()
+            }),
+            claim: Arc::default(),
+        }
+    }
+
+    /// Whether a recovery can attach what was saved.
+    pub fn is_attachable(&self) -> bool {
+        self.manifest.time_micros.is_some()
+    }
+
     /// The size of the extents that it refers to.
     pub fn bytes(&self) -> u64 {
         self.claim.values().sum::<u64>() - self.address.bytes()
+    }
+}
+
+/// All that a checkpoint needs of a cell.
+pub struct CellSnapshot {
+    pages: Vec<Page>,
+    /// The cell's time, if it can be attached.
+    time_micros: Option<i64>,
+}
+
+impl CellSnapshot {
+    /// `pages` are a snapshot that has just been taken of `cell`.
+    pub fn new(cell: &mut Cell, mut pages: Vec<Page>) -> Self {
+        let results = cell.snapshot_results();
+        let time_micros = results.as_ref().map(|_| cell.time_micros());
+        pages.extend(results.into_iter().flatten());
+        Self { pages, time_micros }
     }
 }
 
@@ -59,12 +99,18 @@ struct Sorted {
 }
 
 impl Sorted {
-    fn new(pages: Vec<Page>, base: Option<&Base>, sparse: &BTreeSet<Blob>) -> Self {
+    fn new(snapshot: CellSnapshot, base: Option<&Base>, sparse: &BTreeSet<Blob>) -> Self {
         let mut sorted = Self::default();
-        for page in pages {
+        sorted.draft.time_micros = snapshot.time_micros;
+        let has_like_pages = |base: &&Base| {
+            !base.claim.is_empty() && base.is_attachable() == snapshot.time_micros.is_some()
+        };
+        let base_of_pages = base.filter(has_like_pages);
+        for page in snapshot.pages {
             if let Some(file) = page.segment() {
                 sorted.add_segment(Segment::of(file), base, sparse);
             }
+            let base = base_of_pages;
             let Some(base) = base.filter(|base| page.changed_at() <= base.version) else {
                 sorted.changed.push(page);
                 continue;
@@ -87,6 +133,7 @@ impl Sorted {
 
     fn add_segment(&mut self, segment: Arc<Segment>, base: Option<&Base>, sparse: &BTreeSet<Blob>) {
         let saved = base.and_then(|base| base.manifest.segments.get(&segment.number));
+        segment.note_attempt(saved.copied());
         let saved = saved.filter(|it| !sparse.contains(&it.blob));
         match saved.and_then(|it| Some(Draft::Saved(it.blob, it.part?))) {
             Some(saved) => drop(self.draft.segments.insert(segment.number, saved)),
@@ -114,9 +161,9 @@ pub struct Saver {
 }
 
 impl Saver {
-    /// Saves `pages`, a snapshot of the cell. Returns the base for a later attempt.
-    pub async fn save(self, pages: Vec<Page>, base: Option<Base>) -> Result<Base, String> {
-        let saved = self.save_changes(pages, base).await;
+    /// Saves a snapshot of the cell. Returns the base for a later attempt.
+    pub async fn save(self, snapshot: CellSnapshot, base: Option<Base>) -> Result<Base, String> {
+        let saved = self.save_changes(snapshot, base).await;
         let saved = saved.map_err(|why| self.blobs.cannot_write(self.version, &why))?;
         (self.blobs.pack_usage()).claim(self.cell.0, &saved.claim);
         Ok(saved)
@@ -124,7 +171,7 @@ impl Saver {
 
     async fn save_changes(
         &self,
-        mut pages: Vec<Page>,
+        mut snapshot: CellSnapshot,
         base: Option<Base>,
     ) -> Result<Base, Unavailable> {
         // Pages are copied on write while a snapshot holds them, so drop the ones that are not
@@ -134,17 +181,25 @@ impl Saver {
         let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.cell.1];
         let may_own: Vec<bool> = (0..graph.aliases.len()).map(may_own).collect();
         // Rows from other views are not saved, because a snapshot of those views replaces them.
-        pages.retain(|page| may_own[page.alias()] && !view.aliases[page.alias()].stream.is_signed);
+        snapshot.pages.retain(|page| {
+            (snapshot.time_micros.is_some() && self.program.is_attached(page.alias()))
+                || (may_own[page.alias()] && !view.aliases[page.alias()].stream.is_signed)
+        });
         let sparse = self.blobs.pack_usage().sparse(version);
         let Sorted {
             mut draft,
             mut changed,
             mut moved,
             segments,
-        } = Sorted::new(pages, base.as_ref(), &sparse);
+        } = Sorted::new(snapshot, base.as_ref(), &sparse);
+        let has_copies = draft.segments.len() + segments.len() > 0 || draft.time_micros.is_some();
+        draft.owner = has_copies.then(|| STORED.encode(&(&*self.plan, self.cell.1)));
         let unchanged = |draft: &Manifest<Draft>| {
             let is_same = |base: &&Base| {
                 !sparse.contains(&base.address.blob)
+                    && draft.owner == base.manifest.owner
+                    && draft.time_micros.is_some() == base.is_attachable()
+                    && !base.claim.is_empty()
                     && draft.pages.len() == base.manifest.pages.len()
                     && draft.segments.len() == base.manifest.segments.len()
                     && draft.extents().all(|it| matches!(it, Draft::Saved(..)))
@@ -155,7 +210,10 @@ impl Saver {
         if let Some(base) = unchanged(&draft).filter(|_| changed.is_empty()) {
             return Ok(base);
         }
-        let writer = |lifetime| self.blobs.pack_writer((version, lifetime), self.spread);
+        let writer = |lifetime| {
+            self.blobs
+                .pack_writer((version, lifetime), view.id, self.spread)
+        };
         let (mut short, mut long) = (writer(Lifetime::Short), writer(Lifetime::Long));
         if !view.ranges.is_empty() {
             for page in changed.iter_mut().chain(&mut moved) {
@@ -172,8 +230,6 @@ impl Saver {
             let added = long.add(vec![bytes]).await?.into_iter();
             (draft.segments).extend(added.map(|it| (*number, Draft::Pending(it))));
         }
-        let owner = || STORED.encode(&(&*self.plan, self.cell.1));
-        draft.owner = (!draft.segments.is_empty()).then(owner);
         if let Some(base) = unchanged(&draft) {
             return Ok(base);
         }
@@ -222,6 +278,14 @@ impl Saver {
                 due += gap;
                 let (segment, rows) = match page.frozen() {
                     Some((file, place)) => (Some(Segment::of(file).number), vec![place.into()]),
+                    None if page.alias() >= view.aliases.len() => {
+                        (None, Vec::from_iter(page.save_results().map(Into::into)))
+                    }
+                    None if draft.time_micros.is_some()
+                        && self.program.is_attached(page.alias()) =>
+                    {
+                        (None, RoutedRows::all(&page.inputs()).save_in_pieces(0))
+                    }
                     None => {
                         let all = Routable::new(view, page.inputs());
                         (None, all.hand_over(1, &own_rows).save_in_pieces(0))

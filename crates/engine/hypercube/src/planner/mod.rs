@@ -23,6 +23,8 @@
 //! The plan in force is always given to the planner, never assumed. So the caller may drop a
 //! proposal, and a new planner may take over any plan.
 
+mod bulky;
+mod bursts;
 mod fan_out;
 mod forecast;
 mod hot_keys;
@@ -38,6 +40,7 @@ mod window;
 use serde::{Deserialize, Serialize};
 
 use self::{
+    bulky::BulkyValues,
     forecast::Forecast,
     hot_keys::SplitScope,
     move_cost::MoveCost,
@@ -143,6 +146,7 @@ pub struct Planner {
     is_guessing: bool,
     /// Whether cells can give up values of the group keys without being rebuilt.
     sheds: bool,
+    bulky: BulkyValues,
 }
 
 /// A better plan that has not yet repaid a move.
@@ -184,6 +188,7 @@ impl Planner {
             misshapen_since_ms: None,
             is_guessing: false,
             sheds: false,
+            bulky: BulkyValues::default(),
             graph,
             partitioning,
         }
@@ -193,6 +198,13 @@ impl Planner {
     #[must_use]
     pub fn with_shedding(self, sheds: bool) -> Planner {
         Planner { sheds, ..self }
+    }
+
+    /// Learns that `plan` moves too many frozen rows to take over in place. Returns whether it should be
+    /// dropped. If not, it was proposed at the full price of rebuilding cells.
+    pub fn drops_as_too_large(&mut self, plan: &Plan) -> bool {
+        let rates = split_history::split_rates(&self.graph, plan, &self.window.sample(self.now_ms));
+        (self.bulky).blame((&self.plan, plan), &rates, self.now_ms)
     }
 
     /// A plan for a view that has none. It spreads no hot value, and may rest on no traffic at all.
@@ -230,7 +242,7 @@ impl Planner {
     /// to repay the move, but only if the view is still so small that every cell is quick to
     /// rebuild.
     pub fn replace_guess(&mut self, now_ms: u64, situation: &Situation<'_>) -> Option<Proposal> {
-        if !self.can_replace_guess(situation.plan) {
+        if !self.can_replace_guess(situation.plan) || self.awaits_steady_mix(now_ms, situation) {
             return None;
         }
         self.is_guessing = false;
@@ -257,7 +269,7 @@ impl Planner {
         let has_cooled_down = (self.proposed_at_ms).is_none_or(|at| now_ms >= at + COOLDOWN_MS);
         let proposal = if self.plan.cells() > self.workers.max(1) {
             self.resize(now_ms)?
-        } else if !has_cooled_down {
+        } else if !has_cooled_down || self.awaits_steady_mix(now_ms, situation) {
             return None;
         } else if let Some(grown) = self.grow(now_ms) {
             grown
@@ -373,9 +385,13 @@ impl Planner {
         let wait_ms = (cost.wait_seconds(present.peak, better.peak) * 1000.0) as u64;
         let left_ms = wait_ms.saturating_sub(now_ms.saturating_sub(pending.since_ms));
         if left_ms > 0 {
-            (self.studied, self.pending) = (Some(again_in(left_ms / 2)), Some(pending));
+            (self.studied, self.pending) = (
+                Some(again_in(left_ms / 2)),
+                (wait_ms < u64::MAX).then_some(pending),
+            );
             return None;
         }
+        self.bulky.underpriced = (!cost.has_frozen_rows).then(|| plan.clone());
         Some(self.recommend(plan, &sample, present.peak / better.peak))
     }
 
@@ -391,7 +407,25 @@ impl Planner {
         if self.partitioning != Partitioning::SkewAware || !move_cost::is_large(cells) {
             return None;
         }
-        let plan = relief::relieve(&self.graph, &self.plan, sample, present)?;
+        let is_bulky = |value| self.bulky.has(value, self.now_ms);
+        let relieve = |is_barred: &dyn Fn(_) -> bool| {
+            let plan = relief::relieve(&self.graph, &self.plan, sample, present, is_barred)?;
+            self.priced_relief(plan, (present, sample), cells, has_costly_value)
+        };
+        relieve(&is_bulky).or_else(|| {
+            self.bulky
+                .has_any(self.now_ms)
+                .then(|| relieve(&|_| false))?
+        })
+    }
+
+    fn priced_relief(
+        &self,
+        plan: Plan,
+        (present, sample): (&Forecast, &Sample),
+        cells: &[CellLoad],
+        has_costly_value: bool,
+    ) -> Option<Move> {
         let forecast = Forecast::new(&self.graph, &plan, sample);
         let is_better = clearly_beats(forecast.peak, present.peak);
         let price = match has_costly_value || present.peak >= forecast.peak * HOT_KEY_GAIN {
@@ -399,7 +433,11 @@ impl Planner {
             false => MoveCost::new,
         };
         // A cell that sheds leaves its other frozen rows where they are.
-        let is_shed = |(variable, _)| self.sheds && self.graph.grouped.contains(&variable);
+        let is_shed = |value @ (variable, _)| {
+            self.sheds
+                && self.graph.grouped.contains(&variable)
+                && !self.bulky.has(value, self.now_ms)
+        };
         let (is_in_place, mut cells) = (self.plan.moved_by(&plan).all(is_shed), cells.to_vec());
         (cells.iter_mut()).for_each(|cell| cell.has_frozen_rows &= !is_in_place);
         (is_better && self.has_room_for_relief(&plan)).then(|| Move {

@@ -11,6 +11,7 @@
 //! waiting. Rows that are costly to join can still make it slow. One that gains little has its real
 //! price, since warm values come and go, and workers without spare time pay for each in staleness.
 //! So has any that rebuilds a cell with frozen rows, which could take longer than the key stays hot.
+//! If that is slow, it is not made at all while every cell keeps up with ease.
 
 use super::CellLoad;
 
@@ -33,6 +34,8 @@ const QUICK_RESHAPE_ROWS: f64 = 450_000.0;
 const QUICK_RESHAPE_WAIT_SECONDS: f64 = 1.5;
 /// All of a view's cells can be rebuilt at once, without readers noticing, up to this many rows each.
 const SMALL_CELL_ROWS: u64 = 50_000;
+/// A cell that is busy for less than this part of the time keeps up with ease.
+const AT_EASE: f64 = 0.7;
 
 /// What a move would cost.
 #[derive(Debug)]
@@ -42,11 +45,19 @@ pub(super) struct MoveCost {
     /// The longest that a rebuilt cell would take over its rows.
     seconds: f64,
     factor: f64,
+    /// Whether it counts any frozen rows, and whether every cell keeps up with ease.
+    pub has_frozen_rows: bool,
+    is_at_ease: bool,
 }
 
 /// Whether rebuilding all of `cells` would be a quick move.
 pub(super) fn is_quick(cells: &[CellLoad]) -> bool {
     (cells.iter()).all(|cell| rebuild_seconds(cell) <= SLOW_SECONDS)
+}
+
+/// Whether that would still be so if they doubled first.
+pub(super) fn stays_quick(cells: &[CellLoad]) -> bool {
+    (cells.iter()).all(|cell| 2.0 * rebuild_seconds(cell) <= SLOW_SECONDS)
 }
 
 /// Whether `cells` hold too much to rebuild them all for the sake of a few values.
@@ -92,6 +103,8 @@ impl MoveCost {
         let rows = rebuilt.clone().map(|cell| cell.stored_rows).max();
         MoveCost {
             rows: rows.unwrap_or(0) as f64,
+            has_frozen_rows: rebuilt.clone().any(|cell| cell.has_frozen_rows),
+            is_at_ease: cells.iter().all(|cell| cell.busy_fraction < AT_EASE),
             seconds: rebuilt.map(rebuild_seconds).fold(0.0, f64::max),
             factor: 1.0,
         }
@@ -99,6 +112,9 @@ impl MoveCost {
 
     /// The seconds to wait, if the busiest cell would get `better` rows a second and not `present`.
     pub fn wait_seconds(&self, present: f64, better: f64) -> f64 {
+        if self.has_frozen_rows && self.is_at_ease && self.seconds > SLOW_SECONDS {
+            return f64::INFINITY;
+        }
         let repaying = |rows: f64| self.factor * rows / (present - better);
         let for_state = if self.seconds > SLOW_SECONDS {
             // A backlog is routed in bursts, which makes the sampled rates higher than a cell can

@@ -49,6 +49,7 @@ pub(super) fn relieve(
     plan: &Plan,
     sample: &Sample,
     present: &Forecast,
+    is_barred: impl Fn((usize, u64)) -> bool,
 ) -> Option<Plan> {
     if present.imbalance() < TOLERATED_IMBALANCE {
         return None;
@@ -65,7 +66,9 @@ pub(super) fn relieve(
     let (mut is_rebuilt, mut rebuilt) = (vec![false; plan.cells()], 0);
     for candidate in candidates {
         let more = candidate.home.iter().filter(|&&c| !is_rebuilt[c]).count();
-        let is_needed = candidate.busiest > overload && candidate.load >= WARM * mean;
+        let is_needed = candidate.busiest > overload
+            && candidate.load >= WARM * mean
+            && !is_barred((candidate.variable, candidate.value));
         let is_affordable = has_room && (rebuilt == 0 || more == 0 || rebuilt + more <= budget);
         if is_needed && (is_affordable || candidate.load >= HOT * mean) {
             candidate.home.iter().for_each(|&c| is_rebuilt[c] = true);

@@ -5,8 +5,8 @@
 //! only change splits do not restart.
 
 use super::{
-    CellLoad, Planner, Proposal, fan_out, forecast::Forecast, hot_keys::SplitScope, move_cost,
-    window::Sample,
+    CellLoad, Planner, Proposal, Situation, fan_out, forecast::Forecast, hot_keys::SplitScope,
+    move_cost, window::Sample,
 };
 use crate::{
     Partitioning, Plan,
@@ -18,8 +18,24 @@ use crate::{
 const SETTLE_MS: u64 = 1000;
 /// The factor by which another shape must promise to beat the present one.
 const MIN_RESHAPE_GAIN: f64 = 1.1;
+/// A guessed shape that makes this many times the copies that it assumed has met a very unexpected mix.
+const SURPRISING_LOAD: f64 = 4.0;
 
 impl Planner {
+    /// Whether to keep a guess for a little longer. If the first rows are far from what it assumed, they
+    /// may be a [burst](super::bursts), after which the guessed shape would be right after all.
+    pub(super) fn awaits_steady_mix(&self, now_ms: u64, situation: &Situation<'_>) -> bool {
+        let Situation { plan, cells, .. } = situation;
+        let load = |rates: &[f64]| {
+            shares::even_load(&self.graph, rates, |v| plan.share(v)) / rates.iter().sum::<f64>()
+        };
+        self.is_guessing
+            && self.window.may_be_a_burst(now_ms)
+            && move_cost::stays_quick(cells)
+            && load(&self.window.mix(&self.graph))
+                >= SURPRISING_LOAD * load(&shares::guessed_rates(&self.graph))
+    }
+
     /// The rates seen so far, or assumed ones if too few rows have been seen, and the tails in
     /// `sample`. The baselines know nothing of how values are distributed.
     pub(super) fn workload(&self, sample: &Sample) -> Workload {

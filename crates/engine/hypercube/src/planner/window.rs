@@ -5,11 +5,12 @@
 
 use std::{collections::VecDeque, ops::RangeInclusive};
 
+use super::bursts::{RECOGNISED_WITHIN_MS, SteadyRows};
 use crate::{JoinGraph, Traffic, hash::Map, shares, tail::Tail};
 
 /// About how much time one report covers.
 pub(super) const REPORT_INTERVAL_MS: u64 = 250;
-const WINDOW_MS: u64 = 4000;
+pub(super) const WINDOW_MS: u64 = 4000;
 /// A change that has just been noticed is taken to be this old.
 const CHANGE_MS: u64 = 2 * REPORT_INTERVAL_MS;
 /// A plan made from fewer fingerprints than this for each cell misses the less frequent hot values,
@@ -34,8 +35,7 @@ pub(super) struct TrafficWindow {
     empty: Traffic,
     /// With their times of arrival, oldest first.
     reports: VecDeque<(u64, Traffic)>,
-    /// By alias, all rows ever reported.
-    history: Vec<f64>,
+    steady: SteadyRows,
     /// Reports that came before this describe traffic that has since changed.
     changed_ms: u64,
 }
@@ -62,7 +62,7 @@ impl TrafficWindow {
         TrafficWindow {
             empty: Traffic::new(graph),
             reports: VecDeque::new(),
-            history: vec![0.0; graph.aliases.len()],
+            steady: SteadyRows::new(graph.aliases.len()),
             changed_ms: 0,
         }
     }
@@ -70,9 +70,7 @@ impl TrafficWindow {
     /// Adds a well-formed report.
     pub fn push(&mut self, now_ms: u64, traffic: &Traffic) {
         self.expire(now_ms);
-        for (total, alias) in self.history.iter_mut().zip(&traffic.aliases) {
-            *total += alias.seen as f64;
-        }
+        (self.steady).add(now_ms, traffic.aliases.iter().map(|it| it.seen as f64));
         let full = self.reports.len() >= MAX_REPORTS;
         match self.reports.back_mut() {
             Some((_, last)) if full => last.merge(traffic),
@@ -93,6 +91,7 @@ impl TrafficWindow {
     }
 
     pub fn expire(&mut self, now_ms: u64) {
+        self.steady.expire(now_ms);
         (self.reports).retain(|(at_ms, _)| now_ms.saturating_sub(*at_ms) < WINDOW_MS);
     }
 
@@ -112,6 +111,11 @@ impl TrafficWindow {
         self.reports.front().is_some_and(just_begun) && !self.is_full(cells)
     }
 
+    /// Whether traffic began so lately that its mix may be that of a burst.
+    pub fn may_be_a_burst(&self, now_ms: u64) -> bool {
+        (self.steady.first_report_ms).is_some_and(|at_ms| now_ms < at_ms + RECOGNISED_WITHIN_MS)
+    }
+
     /// Whether a plan for this many cells would gain little from a larger sample.
     pub fn is_full(&self, cells: usize) -> bool {
         let (least, most) = ENOUGH_FINGERPRINTS.into_inner();
@@ -126,25 +130,30 @@ impl TrafficWindow {
     /// Each alias's part of the input, for choosing a shape. The parts add up to 1.
     pub fn mix(&self, graph: &JoinGraph) -> Vec<f64> {
         let enough = |rows: &[f64]| rows.iter().sum::<f64>() >= MIN_ROWS_FOR_MIX;
-        if !enough(&self.history) {
+        if !enough(&self.steady.ever) {
             return parts(&shares::guessed_rates(graph));
         }
-        let recent = self.seen(self.reports());
+        let recent = self.steady.recent();
         let recent = parts(if enough(&recent) {
             &recent
         } else {
-            &self.history
+            &self.steady.ever
         });
         let blend = |(now, ever): (&f64, f64)| {
             (now * (1.0 - HISTORY_WEIGHT) + ever * HISTORY_WEIGHT).max(MIX_FLOOR)
         };
-        let blended: Vec<f64> = recent.iter().zip(parts(&self.history)).map(blend).collect();
+        let blended: Vec<f64> = recent
+            .iter()
+            .zip(parts(&self.steady.ever))
+            .map(blend)
+            .collect();
         parts(&blended)
     }
 
     /// The window since the traffic last changed, or all of it if no report has come since.
     pub fn sample(&self, now_ms: u64) -> Sample {
-        let is_current = |&(at_ms, _): &(u64, Traffic)| at_ms >= self.changed_ms;
+        let changed_ms = self.changed_ms.max(self.steady.calm_since_ms);
+        let is_current = |&(at_ms, _): &(u64, Traffic)| at_ms >= changed_ms;
         let first = self.reports.iter().position(is_current).unwrap_or(0);
         let oldest_ms = self.reports.get(first).map_or(now_ms, |&(at_ms, _)| at_ms);
         let covered_ms = now_ms.saturating_sub(oldest_ms) + REPORT_INTERVAL_MS;
@@ -171,7 +180,7 @@ impl TrafficWindow {
 
     fn seen<'a>(&self, reports: impl Iterator<Item = &'a Traffic> + Clone) -> Vec<f64> {
         let seen = |alias: usize| reports.clone().map(|r| r.aliases[alias].seen as f64).sum();
-        (0..self.history.len()).map(seen).collect()
+        (0..self.steady.ever.len()).map(seen).collect()
     }
 
     /// Thins every report to the sparsest one's level, so that all rows weigh the same.

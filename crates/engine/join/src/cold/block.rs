@@ -91,6 +91,20 @@ impl PackedBlock {
         self.columns[column].get(&self.bytes, row)
     }
 
+    /// The rows that have these words in these columns, by which the block must be sorted.
+    pub fn rows_with(&self, words: impl Iterator<Item = (usize, Word)>) -> Range<usize> {
+        words.fold(0..self.rows, |rows, (column, word)| {
+            let (column, bytes) = (&self.columns[column], &self.bytes);
+            let first = column.partition_point(bytes, rows.clone(), |it| it < word);
+            first..column.partition_point(bytes, first..rows.end, |it| it == word)
+        })
+    }
+
+    /// All the words of some columns.
+    pub fn unpack(&self, columns: impl Iterator<Item = usize>) -> Vec<Vec<Word>> {
+        Vec::from_iter(columns.map(|at| self.columns[at].unpack(&self.bytes, self.rows)))
+    }
+
     pub fn tail(&self, row: usize) -> &[u8] {
         if self.tails.is_empty() {
             return &[];

@@ -4,6 +4,8 @@
 //! unit above a base, in as many bits as the greatest needs. If that is shorter, each run of equal
 //! numbers is stored once, with the row at which it ends.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::{partition_point, put, take};
@@ -159,7 +161,44 @@ impl Column {
         let index = self.runs.map_or(row, |(runs, ends)| {
             partition_point(0..runs as usize, |run| ends.get(bytes, run) <= row as u64)
         });
-        let number = self.numbers.get(bytes, index);
+        self.word_of(self.numbers.get(bytes, index), row)
+    }
+
+    /// The first of some `rows` whose word fails a test, which all before it pass and all after it fail.
+    #[inline]
+    pub fn partition_point(
+        &self,
+        bytes: &[u8],
+        rows: Range<usize>,
+        test: impl Fn(Word) -> bool,
+    ) -> usize {
+        let passes = |index, row| test(self.word_of(self.numbers.get(bytes, index), row));
+        let Some((runs, ends)) = self.runs else {
+            return partition_point(rows, |row| passes(row, row));
+        };
+        let end = |run| ends.get(bytes, run) as usize;
+        let run = partition_point(0..runs as usize - 1, |run| {
+            let end = end(run);
+            end <= rows.start || (end < rows.end && passes(run, end - 1))
+        });
+        let start = run.checked_sub(1).map_or(0, end).max(rows.start);
+        partition_point(start..end(run).min(rows.end), |row| passes(run, row))
+    }
+
+    pub fn unpack(&self, bytes: &[u8], rows: usize) -> Vec<Word> {
+        let mut words = Vec::with_capacity(rows);
+        match self.runs {
+            None => words.extend((0..rows).map(|row| self.numbers.get(bytes, row))),
+            Some((runs, ends)) => (0..runs as usize).for_each(|run| {
+                words.resize(ends.get(bytes, run) as usize, self.numbers.get(bytes, run));
+            }),
+        }
+        (words.iter_mut().enumerate()).for_each(|(row, it)| *it = self.word_of(*it, row));
+        words
+    }
+
+    #[inline(always)]
+    fn word_of(&self, number: u64, row: usize) -> Word {
         match self.form {
             _ if self.has_nulls && number.rotate_left(1) == self.numbers.base => NULL,
             Form::Plain => number,

@@ -30,7 +30,9 @@ impl Cell {
             order: 0,
             block,
         };
-        let blocks = Vec::from_iter(blocks.take(BLOCKS_AT_ONCE).map(address));
+        let (mut blocks, to_read): (Vec<_>, Vec<_>) =
+            (blocks.map(address)).partition(|it| held.deadlines[it.block].gone <= now);
+        blocks.extend(to_read.into_iter().take(BLOCKS_AT_ONCE));
         let read = blocks
             .iter()
             .filter(|it| held.deadlines[it.block].due <= now);
@@ -52,8 +54,7 @@ impl Cell {
         let held = &mut self.tier_mut(table).segments[address.segment];
         let (mut gone, mut due) = (held.deadlines[address.block].gone, NEVER);
         if gone <= now {
-            (held.copies[0].rows_of(address.block))
-                .for_each(|at| _ = held.liveness.leave(at, None));
+            (held.liveness).leave_all(held.copies[0].rows_of(address.block));
             skewproof_slice::spend(BLOCKS_AT_ONCE);
             gone = NEVER;
         } else {

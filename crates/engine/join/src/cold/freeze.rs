@@ -6,6 +6,7 @@
 
 use std::sync::Arc;
 
+use super::Tier;
 use super::layout::Role;
 use super::quiet::{MAX_AGE, Quiet};
 use super::record::{Record, terms_at};
@@ -18,7 +19,7 @@ use crate::plan::Ledger;
 use crate::signed::remove_facts;
 use crate::storage::{NO_ROW, RowSet, STRIDE};
 
-const MAX_SEGMENT_ROWS: usize = 2 << 20;
+pub(super) const MAX_SEGMENT_ROWS: usize = 2 << 20;
 /// Looking over this many rows costs about as much as packing one.
 const GLANCES_A_ROW: usize = 8;
 
@@ -94,7 +95,7 @@ impl Cell {
         let most_rows = most_rows.min(MAX_SEGMENT_ROWS);
         let melted_rows = (most_rows / 2).min(largest.unwrap_or(0).div_ceil(8));
         let quiet = Quiet::new(self, start, share);
-        self.cold_mut().review_filters();
+        (self.cold_mut().tiers.iter_mut().flatten()).for_each(Tier::review);
         self.cold_mut().round = Some(Round {
             quiet,
             tables,
@@ -111,6 +112,8 @@ impl Cell {
 
     /// Goes on with the round, for about as long as it takes to pack `effort` rows. It changes no answer.
     pub fn freeze(&mut self, mut effort: usize) {
+        let tiers = self.cold.iter_mut().flat_map(|cold| &mut cold.tiers);
+        tiers.flatten().for_each(Tier::enter_wanted_listing);
         let Some(mut round) = self.cold.as_mut().and_then(|cold| cold.round.take()) else {
             return;
         };
@@ -167,9 +170,9 @@ impl Cell {
                         next: some.end,
                     })
                 } else {
-                    let layout = &self.tier(table).layout;
+                    let tier = self.tier(table);
                     (!rows.is_empty())
-                        .then(|| Stage::Write(SegmentWriter::new(layout, table, rows).into()))
+                        .then(|| Stage::Write(SegmentWriter::new(tier, table, rows).into()))
                 }
             }
             Stage::Write(mut writer) => match writer.advance(self, &round.quiet, most) {
@@ -194,13 +197,15 @@ impl Cell {
         done
     }
 
-    /// Thaws one block of a segment that is mostly dead, or much smaller than a `full` one, and has no
-    /// more than `room` live rows. Returns how many rows that was.
+    /// Thaws one block of a segment that is mostly dead, or that is much smaller than a `full` one and fits in
+    /// the `room` that is left. Returns how many rows that was.
     fn melt(&mut self, table: usize, room: usize, full: usize) -> Option<usize> {
         let segments = self.tier(table).segments.iter().enumerate();
         let poor = segments.filter(|(_, it)| {
             let live = it.liveness.live as usize;
-            (1..=room).contains(&live) && (live * 2 < it.rows as usize || live * 8 < full)
+            live > 0
+                && room > 0
+                && (live * 2 < it.rows as usize || (live * 8 < full && live <= room))
         });
         let (segment, found) = poor.min_by_key(|(_, it)| it.liveness.live)?;
         let block = found.copies[0].block_of(found.liveness.first_live()?);
@@ -229,27 +234,30 @@ impl Cell {
     ) -> Option<u32> {
         let node = &self.program.nodes[node];
         let star = node.star.as_ref()?;
-        let (facts, mut key) = (&self.tables[node.sources[star.fact].table].rows, Vec::new());
+        let (facts, mut keys) = (&self.tables[node.sources[star.fact].table].rows, Vec::new());
         for words in (rows.start..rows.end.min(facts.len())).map(|row| facts.words(row)) {
-            let linked = Some(star.output.get(words)).filter(|row| *row != NO_ROW);
-            let output = linked.or_else(|| {
-                key.clear();
-                key.extend(star.output_columns.iter().map(|&column| words[column]));
-                self.numbered(table).find(&key)
-            });
-            output.map(|row| pinned.insert(row));
+            match star.output.get(words) {
+                NO_ROW => keys.extend(star.output_columns.iter().map(|&column| words[column])),
+                linked => _ = pinned.insert(linked),
+            }
+        }
+        let width = star.output_columns.len();
+        for keys in keys.chunks(STRIDE * width) {
+            let found = &mut [NO_ROW; STRIDE][..keys.len() / width];
+            self.numbered(table).find_all(keys, found);
+            (found.iter().filter(|row| **row != NO_ROW)).for_each(|row| _ = pinned.insert(*row));
         }
         (rows.end < facts.len()).then_some(rows.end)
     }
 
     fn add_segment(&mut self, table: usize, writer: SegmentWriter) -> Option<Stage> {
         let rows = Some(writer.rows.len() as u32).filter(|rows| *rows > 0)?;
-        let (place, first_id) = self.tier(table).free_ids(rows)?;
+        let first_id = self.tier(table).free_ids(rows)?;
         self.cold_mut().segments_made += 1;
         let (cold, layout) = (self.cold(), &self.tier(table).layout);
         let serial = cold.segments_made;
         let (segment, rows) = writer.finish(layout, &*cold.shelf, (serial, first_id));
-        self.tier_mut(table).segments.insert(place, segment);
+        self.tier_mut(table).add(segment);
         Some(Stage::Enter {
             serial,
             rows,
@@ -283,17 +291,23 @@ impl Cell {
         let (end, record) = (held.end.min(first + most as u32), &mut Record::default());
         let mut moves =
             Vec::from_iter((first..end).map(|position| (position, rows[position as usize])));
-        (moves.iter()).for_each(|(_, row)| self.numbered(table).rows.prefetch(*row));
+        Quiet::prefetch(self, table, moves.iter().map(|it| it.1));
+        let columns = block.unpack(0..=tier.layout.due_column());
         moves.retain(|&(position, row)| {
             row != NO_ROW && quiet.admits(self, table, row) && {
                 self.record(table, row, record);
-                record.equals(&block, (position - held.start) as usize)
+                let at = (position - held.start) as usize;
+                record.equals(columns.iter().map(|words| words[at]), block.tail(at))
             }
         });
         let seal = self.next_seal_for(table);
         let liveness = &mut self.tier_mut(table).segments[segment].liveness;
         (moves.iter()).for_each(|(position, _)| liveness.enter(*position, seal));
-        self.take_out(table, &Vec::from_iter(moves.iter().map(|(_, row)| *row)));
+        let rows = Vec::from_iter(moves.iter().map(|(_, row)| *row));
+        if table == self.tables.len() {
+            self.bound_sides_of(segment, &rows);
+        }
+        self.take_out(table, &rows);
         end
     }
 

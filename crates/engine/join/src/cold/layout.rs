@@ -1,4 +1,4 @@
-//! Which of a program's tables can freeze, and how their segments are sorted and filtered.
+//! Which of a program's tables can freeze, and how their segments are sorted and listed.
 //!
 //! Here a cell's tables are numbered as its operands' tables are, and the root factor's comes last.
 
@@ -34,8 +34,10 @@ pub(crate) struct Layout {
     /// A segment has a copy of its rows in each of these orders of the key columns. Every set of
     /// columns by which rows are sought starts one of them.
     pub(super) orders: Vec<Vec<usize>>,
-    /// The sets of columns that have filters, each with whether its filter is optional.
-    pub(super) filters: Vec<(Vec<usize>, bool)>,
+    /// The sets of columns that have listings, shortest first: each by which rows are sought, and each single one.
+    pub(super) listed: Vec<Vec<usize>>,
+    /// Those of them by which rows are sought.
+    pub(super) paths: Vec<Vec<usize>>,
     /// The stars whose fact rows link to its rows as their output.
     pub(super) producers: Vec<usize>,
     seed: Seed,
@@ -48,6 +50,12 @@ pub(crate) fn table_number(program: &Program, relation: usize) -> Option<usize> 
         Home::Factor(factor) => (factor == 0).then_some(program.tables.len()),
         Home::Operand { node, source } => Some(program.nodes[node].sources[source].table),
     }
+}
+
+pub(super) fn can_freeze(program: &Program, table: usize) -> bool {
+    let first = (0..program.relations.len()).find(|it| table_number(program, *it) == Some(table));
+    let first = first.map(|number| &program.relations[number]);
+    first.is_some_and(|it| !it.keys.is_empty() && role_and_paths(program, it.home).is_some())
 }
 
 /// Whether a node's fact rows keep links to the rows of its relation.
@@ -86,9 +94,8 @@ impl Layout {
             let end = relation.place + relation.stored_width();
             width = if end.words > width.words { end } else { width };
         }
-        let singles = (0..keys)
-            .map(|at| vec![at])
-            .filter(|it| !paths.contains(it));
+        let singles = (0..keys).map(|at| vec![at]);
+        let listed = singles.chain(paths.iter().filter(|it| it.len() > 1).cloned());
         let is_producer = |node: &Node| is_here(node.output) && links_to_output(program, node);
         let floats = values.iter().filter(|(_, ty)| ty.is_float());
         Some(Self {
@@ -98,9 +105,8 @@ impl Layout {
             value_columns: values.iter().map(|(at, _)| *at).collect(),
             float_columns: floats.map(|(at, _)| *at).collect(),
             orders: orders(&paths, keys),
-            filters: (paths.iter().map(|path| (path.clone(), false)))
-                .chain(singles.map(|single| (single, true)))
-                .collect(),
+            listed: listed.collect(),
+            paths,
             producers: (0..program.nodes.len())
                 .filter(|&node| is_producer(&program.nodes[node]))
                 .collect(),
@@ -136,9 +142,9 @@ impl Layout {
     }
 
     #[inline]
-    pub(super) fn hash(&self, ordinals: impl Iterator<Item = Word>) -> u64 {
+    pub(super) fn hash(&self, ordinals: impl Iterator<Item = Word>) -> u32 {
         let step = |state, word| self.mixer.step(state, word);
-        self.seed.scramble(ordinals.fold(self.mixer.start(), step))
+        (self.seed.scramble(ordinals.fold(self.mixer.start(), step)) >> 32) as u32
     }
 
     /// After a row's own words, a record has one for each relation with a range, and then its due time.

@@ -5,11 +5,11 @@
 //! *leaves* when it thaws, and never comes back. A version may be sealed twice, so moments are
 //! counted in seals.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 
-use skewproof_hash::Map;
-
+use super::ones;
 use crate::storage::{PAGE_ROWS, UNSEALED};
 
 /// A bit for each position of a page.
@@ -29,8 +29,9 @@ pub(crate) struct Liveness {
     /// The rest is kept only for the root factor. By each of these seals, all rows under this
     /// position had had their turn to enter.
     entered: Vec<(u64, u32)>,
-    /// The rows that have left since the oldest readable version, with the first seal that lacks them.
-    left: Map<u32, u64>,
+    /// The rows that have left since the oldest readable version, as bits. They are filed by their stretch of
+    /// 64 positions and by the first seal that lacks them, and those pairs are also listed the other way round.
+    left: BTreeMap<(u32, u64), u64>,
     left_in_order: VecDeque<(u64, u32)>,
 }
 
@@ -41,6 +42,20 @@ impl Liveness {
             pages: vec![(none, 0); (rows as usize).div_ceil(PAGE_ROWS)],
             ..Self::default()
         }
+    }
+
+    /// Gives a segment that has just been opened its saved pages, which hold from the first version on.
+    pub(super) fn restore(
+        &mut self,
+        rows: u32,
+        pages: impl IntoIterator<Item = (usize, LiveBits)>,
+    ) -> Option<()> {
+        for (place, bits) in pages {
+            self.live += bits.iter().map(|it| it.count_ones()).sum::<u32>();
+            *self.pages.get_mut(place)? = (bits, UNSEALED);
+        }
+        (self.entered, self.is_unsealed) = (vec![(0, rows)], true);
+        Some(())
     }
 
     #[inline]
@@ -82,10 +97,24 @@ impl Liveness {
         self.flip(position);
         self.live -= 1;
         if let Some(seal) = seal {
-            self.left.insert(position, seal);
-            self.left_in_order.push_back((seal, position));
+            let bits = self.left.entry((position / 64, seal)).or_default();
+            (self.left_in_order).extend((*bits == 0).then_some((seal, position / 64)));
+            *bits |= 1 << (position % 64);
         }
         true
+    }
+
+    /// For some rows of one page, which readers do not see.
+    pub(super) fn leave_all(&mut self, positions: Range<u32>) {
+        let (bits, changed_at) = &mut self.pages[positions.start as usize / PAGE_ROWS];
+        let bits = Arc::make_mut(bits);
+        for first in (positions.start / 64 * 64..positions.end).step_by(64) {
+            let from = |position: u32| u64::MAX.unbounded_shl(position.saturating_sub(first));
+            let word = &mut bits[first as usize % PAGE_ROWS / 64];
+            let leaving = *word & from(positions.start) & !from(positions.end);
+            (*word, self.live) = (*word ^ leaving, self.live - leaving.count_ones());
+        }
+        (*changed_at, self.is_unsealed) = (UNSEALED, true);
     }
 
     /// No row from this position on was live at a seal.
@@ -96,8 +125,9 @@ impl Liveness {
 
     #[inline]
     pub fn was_live(&self, position: u32, seal: u64) -> bool {
+        let later = || (self.left).range((position / 64, seal + 1)..(position / 64 + 1, 0));
         position < self.entered_by(seal)
-            && (self.is_live(position) || self.left.get(&position).is_some_and(|at| *at > seal))
+            && (self.is_live(position) || later().any(|it| it.1 >> (position % 64) & 1 != 0))
     }
 
     /// The rows that are live at just one of two seals.
@@ -106,7 +136,10 @@ impl Liveness {
         let after = |seal| self.left_in_order.partition_point(|it| it.0 <= seal);
         let left = self.left_in_order.range(after(old)..after(new));
         let first = entered.start;
-        (left.map(|it| it.1).filter(move |at| *at < first))
+        let positions = |&(seal, stretch): &(u64, u32)| {
+            ones(self.left[&(stretch, seal)]).map(move |bit| stretch * 64 + bit)
+        };
+        (left.flat_map(positions).filter(move |at| *at < first))
             .chain(entered.filter(move |at| self.was_live(*at, new)))
     }
 
@@ -119,11 +152,10 @@ impl Liveness {
 
     /// Forgets what only seals before `oldest` need.
     pub(super) fn retain(&mut self, oldest: u64) {
-        while let Some((_, position)) = self.left_in_order.pop_front_if(|it| it.0 <= oldest) {
-            self.left.remove(&position);
+        while let Some((seal, stretch)) = self.left_in_order.pop_front_if(|it| it.0 <= oldest) {
+            self.left.remove(&(stretch, seal));
         }
-        if self.left.len() * 4 < self.left.capacity() {
-            self.left.shrink_to_fit();
+        if self.left.len() * 4 < self.left_in_order.capacity() {
             self.left_in_order.shrink_to_fit();
         }
     }
@@ -135,7 +167,8 @@ impl Liveness {
 
     /// The part of [`Self::bytes`] that only old versions need.
     pub(super) fn undo_bytes(&self) -> usize {
-        self.left.allocation_size() + self.left_in_order.capacity() * size_of::<(u64, u32)>()
+        self.left.len() * 2 * size_of::<(u32, u64, u64)>()
+            + self.left_in_order.capacity() * size_of::<(u64, u32)>()
     }
 
     pub(super) fn bytes(&self) -> usize {

@@ -18,50 +18,64 @@
 //!
 //! | module | holds |
 //! |---|---|
-//! | `file`, `column`, `block`, `filter`, `record` | a segment's bytes |
-//! | `layout`, `segment`, `liveness`, `cache` | what stays in memory |
-//! | `quiet`, `freeze`, `writer`, `sorter` | the way out |
+//! | `file`, `column`, `block`, `listing`, `record`, `footer` | a segment's bytes |
+//! | `layout`, `tier`, `directory`, `spans`, `segment`, `liveness`, `sides`, `cache`, `places` | what stays in memory |
+//! | `pace`, `quiet`, `freeze`, `writer`, `sorter` | the way out |
 //! | `search`, `thaw`, `due`, `moved` | the way back |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
+//! | `results`, `attach` | how a saved cell comes back without being joined again |
 
+mod attach;
 mod block;
 mod cache;
 mod column;
+mod directory;
 mod due;
 mod file;
-mod filter;
+mod footer;
 mod freeze;
 mod layout;
+mod listing;
 mod liveness;
 mod moved;
+mod pace;
 mod pages;
+mod places;
 mod quiet;
 mod record;
+mod results;
 mod search;
 mod segment;
+mod sides;
 mod sorter;
+mod spans;
 mod thaw;
+mod tier;
 mod writer;
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+pub use attach::Attaching;
 pub use file::{MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes, unless_absent};
+pub use pace::{Allowance, Freezer};
 pub(crate) use pages::FrozenPage;
 pub(crate) use record::RecordReader;
+pub(crate) use results::ResultsPage;
 pub(crate) use search::{Address, Sought};
+pub(crate) use tier::Tier;
 
 use self::block::PackedBlock;
 use self::cache::Cache;
 use self::freeze::Round;
 use self::layout::{Layout, Role};
+use self::places::Places;
 use self::segment::Segment;
 use crate::Cell;
-use crate::storage::{PAGE_ROWS, RowMut, Table, VersionMark};
+use crate::storage::{RowMut, Table, VersionMark};
 
 /// The ids of frozen entries start here, and those of hot ones are below.
 pub const FIRST_FROZEN_ID: u32 = 1 << 31;
@@ -74,9 +88,7 @@ pub(crate) struct Cold {
     /// By table, for those that can freeze. The root factor's is last.
     tiers: Vec<Option<Tier>>,
     blocks: Cache<(u64, u32, u32), Arc<PackedBlock>>,
-    /// By segment and position, the copy and the row where a search last found an entry. Reading it
-    /// there again takes one block for many entries, where the first copy would take one for each.
-    pub found_at: Cache<(u32, u32), (u32, u32)>,
+    pub found_at: Places,
     round: Option<Round>,
     segments_made: u64,
     /// The tick.
@@ -86,12 +98,6 @@ pub(crate) struct Cold {
     marks: Vec<(u64, u64)>,
     /// How many rows have been removed since the last seal.
     pub removed: usize,
-}
-
-/// The segments of one table, in the order of their ids.
-pub(crate) struct Tier {
-    pub layout: Arc<Layout>,
-    pub segments: Vec<Segment>,
 }
 
 /// How much of a cell is frozen.
@@ -105,31 +111,6 @@ pub struct FrozenSize {
     pub bytes: usize,
     /// The part of [`Cell::state_bytes`] that is files which the shelf has yet to put away.
     pub unsaved_bytes: usize,
-}
-
-impl Tier {
-    /// The first gap among the ids that is wide enough: its place among the segments, and its start.
-    fn free_ids(&self, rows: u32) -> Option<(usize, u32)> {
-        let ends = self
-            .segments
-            .iter()
-            .map(|it| it.ids().end.next_multiple_of(PAGE_ROWS as u32));
-        let starts = self.segments.iter().map(|it| it.first_id);
-        let last = u32::MAX - PAGE_ROWS as u32 + 1;
-        let mut gaps = [FIRST_FROZEN_ID]
-            .into_iter()
-            .chain(ends)
-            .zip(starts.chain([last]))
-            .enumerate();
-        gaps.find_map(|(place, (start, end))| (end - start >= rows).then_some((place, start)))
-    }
-
-    pub fn live_rows(&self) -> usize {
-        self.segments
-            .iter()
-            .map(|it| it.liveness.live as usize)
-            .sum()
-    }
 }
 
 impl Cold {
@@ -162,17 +143,10 @@ impl Cold {
             .map_or(self.seals, |it| self.seal_of(it.version));
         let entering = self.round.as_ref().and_then(Round::entering);
         for tier in self.tiers.iter_mut().flatten() {
-            tier.segments.retain_mut(|segment| {
+            tier.retain(|segment| {
                 segment.liveness.retain(oldest);
                 !segment.liveness.is_spent() || entering == Some(segment.serial)
             });
-        }
-    }
-
-    fn review_filters(&mut self) {
-        for Segment { filters, .. } in self.segments_mut() {
-            filters.sort_by_key(|filter| std::cmp::Reverse(filter.rejected.load(Relaxed)));
-            filters.iter_mut().for_each(filter::Filter::review);
         }
     }
 
@@ -181,7 +155,7 @@ impl Cold {
     }
 
     pub fn bytes(&self) -> usize {
-        self.segments().map(Segment::memory_bytes).sum::<usize>()
+        self.tiers.iter().flatten().map(Tier::bytes).sum::<usize>()
             + self.blocks.bytes()
             + self.found_at.bytes()
             + self.round.as_ref().map_or(0, Round::bytes)
@@ -195,18 +169,12 @@ impl Cell {
         if self.cold.is_some() {
             return;
         }
-        let tier = |table| {
-            let layout = Arc::new(Layout::new(&self.program, table)?);
-            Some(Tier {
-                layout,
-                segments: Vec::new(),
-            })
-        };
+        let tier = |table| Layout::new(&self.program, table).map(Tier::new);
         self.cold = Some(Box::new(Cold {
             shelf,
             tiers: (0..=self.tables.len()).map(tier).collect(),
             blocks: Cache::new(),
-            found_at: Cache::new(),
+            found_at: Places::default(),
             round: None,
             segments_made: 0,
             now: 0,
@@ -229,7 +197,7 @@ impl Cell {
 
     /// Sets how much memory may hold what has lately been read from segments.
     pub fn set_cache_bytes(&mut self, bytes: usize) {
-        if let Some(cold) = &self.cold {
+        if let Some(cold) = &mut self.cold {
             cold.blocks.set_limit(bytes - bytes / 8);
             cold.found_at.set_limit(bytes / 8);
         }
@@ -241,7 +209,7 @@ impl Cell {
         FrozenSize {
             segments: segments().count(),
             rows: segments().map(|it| it.liveness.live as usize).sum(),
-            bytes: segments().map(|it| it.file_bytes).sum(),
+            bytes: segments().map(|it| it.footer.end as usize).sum(),
             unsaved_bytes: segments().map(|it| it.file.memory_bytes()).sum(),
         }
     }
@@ -250,6 +218,8 @@ impl Cell {
     pub fn spare_bytes(&self) -> usize {
         (0..=self.tables.len())
             .map(|table| self.numbered(table).spare_bytes())
+            .chain(self.panes.iter().flatten().map(|it| it.spare_bytes()))
+            .chain(self.upkeep.iter().map(|it| it.totals.spare_bytes()))
             .sum::<usize>()
             + self.spare_value_bytes()
     }
@@ -363,6 +333,12 @@ fn partition_point(range: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
         }
     }
     low
+}
+
+/// The places of the bits that are set.
+fn ones(bits: u64) -> impl Iterator<Item = u32> {
+    let rest = std::iter::successors(Some(bits), |it| Some(it & it.wrapping_sub(1)));
+    rest.take_while(|it| *it != 0).map(u64::trailing_zeros)
 }
 
 fn put(out: &mut Vec<u8>, value: &impl Serialize) {

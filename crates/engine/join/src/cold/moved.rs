@@ -1,36 +1,78 @@
 //! Finds the frozen rows whose values a change of plan moves.
 //!
-//! A plan knows a value only by its fingerprint, while filters and fences need the value. A hot row nearly
+//! A plan knows a value only by its fingerprint, while directories and fences need the value. A hot row nearly
 //! always has it. If none does, every block must be read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOr;
 use std::sync::Arc;
 
 use skewproof_query::Variable;
 
 use super::Tier;
-use super::filter::Probe;
+use super::directory::Slots;
+use super::pages::page_number;
 use super::search::{Address, Sought};
-use crate::word::{Word, is_boxed};
+use crate::storage::{PAGE_ROWS, STRIDE};
+use crate::word::Word;
 use crate::{Cell, MovedKeys, Page};
+
+const SAMPLED_BLOCKS: usize = 24;
 
 /// For each variable whose moved values have all been found in hot rows, their words.
 type Known = BTreeMap<Variable, Vec<Word>>;
 
 impl Cell {
-    /// A [snapshot](Self::snapshot) without the segments that surely have no moved value.
+    /// A [snapshot](Self::snapshot) without the frozen pages that surely have no moved value.
     pub fn snapshot_for(&mut self, moved: &MovedKeys) -> Vec<Page> {
         let (mut pages, known) = (self.snapshot(), self.words_of(moved));
-        let mut files = Vec::new();
+        let mut wanted = BTreeSet::new();
+        for alias in 0..self.program.inputs.len() {
+            let Some(tier) = self.frozen_table_of(alias).map(|table| self.tier(table)) else {
+                continue;
+            };
+            let columns = moved.columns(&tier.layout.relations[0].1);
+            let blocks = columns.flat_map(|column| self.blocks_with(tier, column.at, &known));
+            let mut stretches = Vec::from_iter(blocks.map(|it| {
+                let segment = &tier.segments[it.segment];
+                let first = || segment.first_id + segment.copies[0].rows_of(it.block).start;
+                if it.order == 0 {
+                    first()..first() + 1
+                } else {
+                    segment.ids()
+                }
+            }));
+            stretches.dedup();
+            let ids = stretches.into_iter().flat_map(|ids| ids.step_by(PAGE_ROWS));
+            wanted.extend(ids.map(|id| (alias, page_number(id))));
+        }
+        pages.retain(|it| !it.is_frozen() || wanted.contains(&(it.alias(), it.number())));
+        pages
+    }
+
+    /// About how many frozen rows have moved values, from a few blocks, and how many others lie in the
+    /// blocks that would be read for them.
+    pub(crate) fn estimate_moved(&self, moved: &MovedKeys) -> (usize, usize) {
+        let (known, mut matching, mut read) = (self.words_of(moved), 0, 0);
         for tier in (self.tables_that_freeze()).filter_map(|table| self.frozen_tier(table)) {
             for column in moved.columns(&tier.layout.relations[0].1) {
-                let segments = self.segments_with(tier, column.at, &known).into_iter();
-                files.extend(segments.map(|at| Arc::clone(&tier.segments[at].file)));
+                let blocks = self.blocks_with(tier, column.at, &known);
+                let step = blocks.len().div_ceil(SAMPLED_BLOCKS).max(1);
+                // A fixed stride could meet only each segment's first block, which has few of them.
+                let sample = (blocks.chunks(step).enumerate()).map(|(at, it)| it[at % it.len()]);
+                self.cold().prefetch(tier, sample.clone());
+                for address in sample {
+                    let block = self.cold().block(tier, address);
+                    let liveness = &tier.segments[address.segment].liveness;
+                    let rows = (0..block.rows).filter(|&row| {
+                        column.may_have_moved(block.word(row, column.at))
+                            && liveness.is_live(tier.position(address, &block, row))
+                    });
+                    (matching, read) = (matching + step * rows.count(), read + step * block.rows);
+                }
             }
         }
-        let is_wanted = |file| files.iter().any(|it| Arc::ptr_eq(it, &file));
-        pages.retain(|page| page.segment().is_none_or(is_wanted));
-        pages
+        (matching, read - matching)
     }
 
     /// Thaws every row that has a moved value.
@@ -38,30 +80,13 @@ impl Cell {
         let known = self.words_of(moved);
         for table in Vec::from_iter(self.tables_that_freeze()) {
             let layout = Arc::clone(&self.tier(table).layout);
-            let relation = &layout.relations[0].1;
-            for column in moved.columns(relation) {
-                let variable = relation.keys[column.at];
-                let is_indexed = layout.order_for(&[column.at]).is_some();
-                if let Some(words) = known.get(&variable).filter(|_| is_indexed) {
-                    self.thaw_matching(table, &[column.at], words, words.len());
-                    continue;
-                }
-                // The ordinal of a boxed value is a part of its fingerprint.
-                let (values, no_boxes) = (&moved.values[&variable], Default::default());
-                let may_have_moved = |ordinal: Word| match is_boxed(ordinal) {
-                    true => (values.iter()).any(|it| Word::from(*it as u32).max(1) == ordinal),
-                    false => column.moved(ordinal, &no_boxes).is_some(),
-                };
-                for segment in self.segments_with(self.tier(table), column.at, &known) {
-                    for block in 0..self.tier(table).segments[segment].copies[0].blocks() {
-                        let order = 0;
-                        let address = Address {
-                            segment,
-                            order,
-                            block,
-                        };
+            for column in moved.columns(&layout.relations[0].1) {
+                for blocks in (self.blocks_with(self.tier(table), column.at, &known)).chunks(STRIDE)
+                {
+                    (self.cold()).prefetch(self.tier(table), blocks.iter().copied());
+                    for &address in blocks {
                         self.thaw_block(table, address, |block, row| {
-                            may_have_moved(block.word(row, column.at))
+                            column.may_have_moved(block.word(row, column.at))
                         });
                     }
                 }
@@ -98,36 +123,33 @@ impl Cell {
         Known::from_iter((found.into_iter()).map(|(it, words)| (it, words.into_values().collect())))
     }
 
-    /// The segments that may have a moved value in a key column.
-    fn segments_with(&self, tier: &Tier, column: usize, known: &Known) -> Vec<usize> {
+    /// The blocks that may have a moved value in a key column. All are of one order, and they ascend.
+    fn blocks_with(&self, tier: &Tier, column: usize, known: &Known) -> Vec<Address> {
         let (layout, mut segments) = (&*tier.layout, Vec::from_iter(0..tier.segments.len()));
-        let Some(words) = known.get(&layout.relations[0].1.keys[column]) else {
-            return segments;
-        };
-        let ordinal = |word: &Word| layout.ordinal(*word, self.dictionary.boxes());
-        let (ordinals, len) = (&Vec::from_iter(words.iter().map(ordinal)), words.len());
-        if layout.order_for(&[column]).is_some() {
-            let columns = &[column];
-            let blocks = tier.blocks_for(Sought {
-                columns,
-                ordinals,
-                len,
-            });
-            segments = Vec::from_iter(blocks.iter().map(|(address, _)| address.segment));
-            segments.dedup();
-            return segments;
+        if let Some(words) = known.get(&layout.relations[0].1.keys[column]) {
+            let ordinal = |word: &Word| layout.ordinal(*word, self.dictionary.boxes());
+            let sought = Sought {
+                columns: &[column],
+                ordinals: &Vec::from_iter(words.iter().map(ordinal)),
+                len: words.len(),
+            };
+            if layout.order_for(sought.columns).is_some() {
+                let mut blocks = Vec::from_iter(tier.blocks_for(sought).iter().map(|it| it.0));
+                blocks.dedup();
+                return blocks;
+            }
+            let slots = tier.slots_for(sought).into_iter().map(|it| it.1);
+            segments = Vec::from_iter(tier.segments_in(slots.fold(Slots::default(), Slots::bitor)));
+            segments.sort_unstable();
         }
-        let hashes = Vec::from_iter(
-            ordinals
-                .iter()
-                .map(|it| Probe::new(layout.hash([*it].into_iter()))),
-        );
-        segments.retain(|segment| {
-            let (filters, mut keys) = (&tier.segments[*segment].filters, Vec::from_iter(0..len));
-            let own = (filters.iter()).filter(|it| layout.filters[it.set].0 == [column]);
-            own.for_each(|filter| filter.narrow(&hashes, &mut keys));
-            !keys.is_empty()
-        });
-        segments
+        let blocks = |segment: usize| {
+            let all = 0..tier.segments[segment].copies[0].blocks();
+            all.map(move |block| Address {
+                segment,
+                order: 0,
+                block,
+            })
+        };
+        segments.into_iter().flat_map(blocks).collect()
     }
 }

@@ -1,49 +1,60 @@
 //! The frozen rows in a snapshot. A page is a stretch of one segment, with the bits that say which of
 //! its rows were live. So a checkpoint can name a segment's file, and need not write its rows again.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use skewproof_aggregate::Count;
 
 use super::block::PackedBlock;
 use super::file::SegmentFile;
+use super::footer::ENCODING;
 use super::layout::{Layout, table_number};
 use super::liveness::{LiveBits, has};
 use super::record::RecordReader;
 use crate::expiry::{PanePage, Ranges};
 use crate::page::Content;
+use crate::plan::Home;
 use crate::storage::{Block, PAGE_ROWS};
 use crate::word::Boxes;
 use crate::{Cell, Malformed, Page, Program};
 
 /// The numbers of hot pages are below this, and those of failed records far above.
 const FIRST_PAGE: u32 = 1 << 30;
-/// A stored reference names the encoding of its blocks and records. That includes the words of values,
-/// and the places of relations in a row.
-const ENCODING: u8 = 1;
 
 #[derive(Clone)]
 pub(crate) struct FrozenPage {
     pub file: Arc<dyn SegmentFile>,
     layout: Arc<Layout>,
     ranges: Option<Ranges>,
-    reference: Reference,
+    pub(super) reference: Reference,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-struct Reference {
+pub(super) struct Reference {
     encoding: u8,
     /// The words and the sums in a row.
     width: (usize, usize),
     /// Where each block starts, and where the last ends.
     offsets: Vec<u64>,
-    live: LiveBits,
+    pub live: LiveBits,
+    /// Those of its segment.
+    pub first_id: u32,
+    pub footer: Range<u64>,
+    /// If its rows are a factor's, none has a greater count.
+    pub greatest_count: Count,
     /// The cell's time.
     now: i64,
 }
 
+/// The number of the page that has a frozen id.
+pub(super) fn page_number(id: u32) -> u32 {
+    FIRST_PAGE + id / PAGE_ROWS as u32
+}
+
 impl Cell {
-    /// Each page of an alias's segments that has a live row, with its number and the last version that
+    /// Each page of a relation's segments that has a live row, with its number and the last version that
     /// changed it.
     pub(crate) fn frozen_pages(&self, alias: usize) -> Vec<(u32, u64, Content)> {
         let mut pages = Vec::new();
@@ -51,6 +62,10 @@ impl Cell {
             return pages;
         };
         let (ranges, width) = (Ranges::of(&self.program, alias), tier.layout.width);
+        let greatest_count = match self.program.relations[alias].home {
+            Home::Factor(factor) => self.factors[factor].greatest_count(),
+            Home::Operand { .. } => 0,
+        };
         for segment in &tier.segments {
             let (copy, starts) = (&segment.copies[0], (0..).step_by(PAGE_ROWS));
             for (first, (live, changed_at)) in starts.zip(&segment.liveness.pages) {
@@ -68,10 +83,13 @@ impl Cell {
                         offsets: copy.offsets[copy.block_of(first)..=copy.block_of(last) + 1]
                             .to_vec(),
                         live: Arc::clone(live),
+                        first_id: segment.first_id,
+                        footer: segment.footer.clone(),
+                        greatest_count,
                         now: self.now,
                     },
                 };
-                let number = FIRST_PAGE + (segment.first_id + first) / PAGE_ROWS as u32;
+                let number = page_number(segment.first_id + first);
                 pages.push((number, *changed_at, Content::Frozen(page.into())));
             }
         }
@@ -98,7 +116,8 @@ impl Program {
         reference: &[u8],
     ) -> Result<Page, Malformed> {
         let unfit = || Malformed("a saved segment does not fit its view, or is of a later build");
-        let relation = Arc::clone(self.inputs.get(alias).ok_or_else(unfit)?);
+        let relation =
+            Arc::clone((self.inputs.get(alias).or(self.relations.get(alias))).ok_or_else(unfit)?);
         let layout = table_number(self, alias).and_then(|table| Layout::new(self, table));
         let layout = layout.ok_or_else(unfit)?;
         let reference: Reference = postcard::from_bytes(reference).map_err(|_| unfit())?;

@@ -8,7 +8,7 @@ use super::record::terms_at;
 use crate::Cell;
 use crate::expiry::{head_of, is_list};
 use crate::plan::Ledger;
-use crate::storage::{RowSet, Width};
+use crate::storage::{NO_ROW, RowSet, Width};
 
 /// Ticks wrap around. A row that seems older than this may have been written since the round began.
 pub(super) const MAX_AGE: u16 = 3 << 14;
@@ -57,6 +57,24 @@ impl Quiet {
 
     pub fn admits(&self, cell: &Cell, table: usize, row: u32) -> bool {
         self.age(cell, table, row).is_some()
+    }
+
+    /// Asks for all the memory that judging some rows will need, so that their cache misses overlap.
+    pub fn prefetch(cell: &Cell, number: usize, rows: impl Iterator<Item = u32> + Clone) {
+        let (table, rows) = (cell.numbered(number), rows.filter(|row| *row != NO_ROW));
+        for row in rows.clone() {
+            table.rows.prefetch(row);
+            table.usage.prefetch(row);
+        }
+        let Role::Fact { node } = cell.tier(number).layout.role else {
+            return;
+        };
+        let node = &cell.program.nodes[node];
+        for dimension in node.star.iter().flat_map(|star| &star.dimensions) {
+            let usage = &cell.tables[node.sources[dimension.source].table].usage;
+            (rows.clone())
+                .for_each(|row| usage.prefetch(dimension.link.get(table.rows.words(row))));
+        }
     }
 
     /// How long a row has been quiet, if it may freeze.

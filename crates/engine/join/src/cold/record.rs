@@ -58,11 +58,9 @@ impl Deadlines {
 }
 
 impl Record {
-    pub fn equals(&self, block: &PackedBlock, row: usize) -> bool {
+    pub fn equals(&self, words: impl Iterator<Item = Word>, tail: &[u8]) -> bool {
         // `memcmp` is slow on two empty slices, whose addresses are not valid.
-        let mut words = self.words.iter().enumerate();
-        words.all(|(column, word)| block.word(row, column) == *word)
-            && block.tail(row).iter().eq(&self.tail)
+        self.words.iter().copied().eq(words) && tail.iter().eq(&self.tail)
     }
 }
 

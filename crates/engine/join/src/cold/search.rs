@@ -1,17 +1,16 @@
 //! Finds frozen rows by some of their key columns, and reads blocks through the cache.
 //!
-//! A search first lists every block that it needs, from filters and fences alone. The disk can then
+//! A search first lists every block that it needs, from directories and fences alone. The disk can then
 //! be asked for all of them at once.
 
-use std::cell::OnceCell;
 use std::ops::Range;
 use std::sync::Arc;
 
 use super::block::PackedBlock;
-use super::filter::Probe;
+use super::directory::Slots;
 use super::layout::Layout;
 use super::segment::Segment;
-use super::{Cold, Tier, partition_point};
+use super::{Cold, Tier};
 use crate::word::Word;
 
 /// Reading a block counts as this many units of work.
@@ -49,16 +48,16 @@ pub(crate) struct Match<'a> {
 
 impl Sought<'_> {
     /// Where each of some columns is in a key, if all are there.
-    fn places(&self, columns: &[usize]) -> Option<Vec<usize>> {
+    pub(super) fn places(&self, columns: &[usize]) -> Option<Vec<usize>> {
         Option::from_iter(columns.iter().map(|it| self.columns.binary_search(it).ok()))
     }
 
-    fn words(&self, key: usize, places: &[usize]) -> impl Iterator<Item = Word> {
+    pub(super) fn words(&self, key: usize, places: &[usize]) -> impl Iterator<Item = Word> {
         (places.iter()).map(move |at| self.ordinals[key * self.columns.len() + at])
     }
 
     /// The order to search, and where its first columns are in a key.
-    fn order(&self, layout: &Layout) -> (usize, Vec<usize>) {
+    pub(super) fn order(&self, layout: &Layout) -> (usize, Vec<usize>) {
         let places = |order: usize| self.places(&layout.orders[order][..self.columns.len()]);
         let both = (layout.order_for(self.columns)).and_then(|it| Some((it, places(it)?)));
         both.expect("rows are sought only by columns that start an order")
@@ -68,36 +67,42 @@ impl Sought<'_> {
 impl Tier {
     /// Each block that may have rows for a key, with that key, in order.
     pub fn blocks_for(&self, sought: Sought<'_>) -> Vec<(Address, usize)> {
-        let layout = &*self.layout;
-        let (order, places) = sought.order(layout);
-        let hashes = vec![OnceCell::new(); layout.filters.len()];
-        let hash = |set: usize| {
-            let places = sought.places(&layout.filters[set].0)?;
-            let hash = |key| Probe::new(layout.hash(sought.words(key, &places)));
-            Some(Vec::from_iter((0..sought.len).map(hash)))
-        };
-        let (mut blocks, mut keys, mut prefix) = (Vec::new(), Vec::new(), Vec::new());
-        for (
-            segment,
-            Segment {
-                filters, copies, ..
-            },
-        ) in self.segments.iter().enumerate()
-        {
-            keys.clear();
-            keys.extend(0..sought.len);
-            for filter in filters {
-                if !keys.is_empty()
-                    && filter.memory_bytes() > 0
-                    && let Some(hashes) = hashes[filter.set].get_or_init(|| hash(filter.set))
-                {
-                    filter.narrow(hashes, &mut keys);
-                }
-            }
-            for &key in &keys {
-                prefix.clear();
-                prefix.extend(sought.words(key, &places));
-                let found = copies[order].blocks_with(&prefix, layout.keys);
+        self.blocks_in(sought, &self.slots_for(sought))
+    }
+
+    /// The same, but it may leave out the segments that fail a test.
+    pub fn blocks_within(
+        &self,
+        sought: Sought<'_>,
+        mut test: impl FnMut(usize) -> bool,
+    ) -> Vec<(Address, usize)> {
+        let mut keys = self.slots_for(sought);
+        let all = keys.iter().fold(Slots::default(), |all, it| all | it.1);
+        let passing = self.segments_in(all).filter(|at| test(*at));
+        let passing = Slots::from_iter(passing.map(|at| self.segments[at].slot));
+        keys.iter_mut().for_each(|it| it.1 = it.1 & passing);
+        self.blocks_in(sought, &keys)
+    }
+
+    /// The segments that may have each key, one key after another.
+    pub fn segments_for(&self, sought: Sought<'_>) -> impl Iterator<Item = usize> {
+        (self.slots_for(sought).into_iter()).flat_map(|(_, slots)| self.segments_in(slots))
+    }
+
+    /// [`Self::blocks_for`] only some keys, each with the slots to look in.
+    pub(super) fn blocks_in(
+        &self,
+        sought: Sought<'_>,
+        keys: &[(usize, Slots)],
+    ) -> Vec<(Address, usize)> {
+        let (order, places) = sought.order(&self.layout);
+        let (mut blocks, mut prefix) = (Vec::new(), Vec::new());
+        for &(key, slots) in keys {
+            prefix.clear();
+            prefix.extend(sought.words(key, &places));
+            for segment in self.segments_in(slots) {
+                let found =
+                    self.segments[segment].copies[order].blocks_with(&prefix, self.layout.keys);
                 blocks.extend(found.map(|block| {
                     (
                         Address {
@@ -155,11 +160,8 @@ impl Cold {
                 let (was_read, mut in_vain) = (cached.is_none(), 0);
                 let block = &cached.unwrap_or_else(|| self.block(tier, address));
                 for &(_, key) in keys {
-                    let words = |row| columns.iter().map(move |&column| block.word(row, column));
-                    let compare = |row| words(row).cmp(sought.words(key, &places));
-                    let first = partition_point(0..block.rows, |row| compare(row).is_lt());
-                    let equal = (first..block.rows).take_while(|row| compare(*row).is_eq());
-                    let rows = first..first + equal.count();
+                    let rows =
+                        block.rows_with(columns.iter().copied().zip(sought.words(key, &places)));
                     in_vain += usize::from(rows.is_empty());
                     visit(Match {
                         key,
@@ -170,11 +172,7 @@ impl Cold {
                 }
                 in_vain += SEARCHES_A_READ * usize::from(was_read && in_vain == keys.len());
                 if in_vain > 0 {
-                    let Segment { filters, file, .. } = &tier.segments[address.segment];
-                    let applies = |set: usize| sought.places(&tier.layout.filters[set].0).is_some();
-                    let absent = filters.iter().filter(|it| it.memory_bytes() == 0);
-                    (absent.filter(|it| applies(it.set)))
-                        .for_each(|it| it.note_in_vain(in_vain, &**file));
+                    tier.note_in_vain(address.segment, sought, in_vain);
                 }
             }
         }

@@ -3,8 +3,10 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use skewproof_aggregate::Count;
+
 use super::file::SegmentFile;
-use super::filter::Filter;
+use super::listing::Listing;
 use super::liveness::Liveness;
 use super::partition_point;
 use super::record::Deadlines;
@@ -14,15 +16,22 @@ pub(crate) struct Segment {
     /// No other segment of the cell has ever had it.
     pub(super) serial: u64,
     pub(super) file: Arc<dyn SegmentFile>,
-    pub(super) file_bytes: usize,
+    /// Where its footer is. The file ends there.
+    pub(super) footer: Range<u64>,
     /// A row's id is this plus its position. It is a multiple of a page's rows.
     pub first_id: u32,
     pub rows: u32,
     /// One for each of the layout's orders.
     pub copies: Vec<SortedCopy>,
-    /// The most useful first.
-    pub(super) filters: Vec<Filter>,
+    /// The bounds of all its blocks together.
+    pub bounds: Vec<[Word; 2]>,
+    /// One for each of the layout's listed sets of columns.
+    pub(super) listings: Vec<Listing>,
+    /// What stands for it in its table's directories.
+    pub(super) slot: u8,
     pub liveness: Liveness,
+    /// By factor. See [`super::sides`].
+    pub(super) side_bounds: Vec<Count>,
     /// For each block of the first copy, unless no row has any.
     pub(super) deadlines: Vec<Deadlines>,
     /// No deadline is earlier.
@@ -59,6 +68,16 @@ impl SortedCopy {
         &self.bounds[block * columns..][..columns]
     }
 
+    pub(super) fn widest_bounds(&self) -> Vec<[Word; 2]> {
+        let mut widest = vec![[Word::MAX, 0]; self.bounds.len() / self.blocks().max(1)];
+        for block in 0..self.blocks() {
+            for (all, [least, greatest]) in widest.iter_mut().zip(self.bounds_of(block)) {
+                *all = [all[0].min(*least), all[1].max(*greatest)];
+            }
+        }
+        widest
+    }
+
     pub(super) fn bytes_of(&self, block: usize) -> Range<u64> {
         self.offsets[block]..self.offsets[block + 1]
     }
@@ -91,6 +110,15 @@ impl Segment {
         self.first_id..self.first_id + self.rows
     }
 
+    pub fn side_bound(&self, side: usize) -> Count {
+        self.side_bounds.get(side).copied().unwrap_or(0)
+    }
+
+    pub(super) fn raise_side(&mut self, side: usize, count: Count) {
+        (self.side_bounds).resize(self.side_bounds.len().max(side + 1), 0);
+        self.side_bounds[side] = count.max(self.side_bounds[side]);
+    }
+
     /// A name for a position, which no row of another segment has, even after this one is dropped.
     pub fn name_of(&self, position: u32) -> (u32, u32) {
         (self.serial as u32, position)
@@ -99,7 +127,7 @@ impl Segment {
     pub(super) fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.copies.iter().map(SortedCopy::bytes).sum::<usize>()
-            + self.filters.iter().map(Filter::memory_bytes).sum::<usize>()
+            + size_of_val(&self.listings[..])
             + self.liveness.bytes()
             + size_of_val(&self.deadlines[..])
             + self.file.memory_bytes()

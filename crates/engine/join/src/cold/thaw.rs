@@ -5,13 +5,14 @@
 use std::sync::Arc;
 
 use super::block::PackedBlock;
+use super::directory::SLOTS;
 use super::layout::{Layout, Role, links_to_output, shared_columns, table_number};
 use super::record::{NEVER, RecordReader, due_of, terms_at};
 use super::search::{Address, Sought};
 use crate::Cell;
 use crate::delta::{IntersectionCache, link_facts};
 use crate::storage::{Batch, Block, NO_ROW, STRIDE, Width};
-use crate::word::Word;
+use crate::word::{Word, is_boxed};
 
 /// A row of a block, which may be live.
 type Found = (Address, Arc<PackedBlock>, usize);
@@ -95,12 +96,35 @@ impl Cell {
             },
             Vec::new(),
         );
-        (self.cold()).search(tier, sought, &tier.blocks_for(sought), |it| {
-            let liveness = &tier.segments[it.address.segment].liveness;
-            let is_live = |row: &usize| liveness.is_live(tier.position(it.address, it.block, *row));
-            let rows = it.rows.clone().filter(is_live);
-            found.extend(rows.map(|row| (it.address, Arc::clone(it.block), row)));
-        });
+        let mut keys = tier.slots_for(sought);
+        self.narrow_by_spans(table, sought, &mut keys);
+        let tier = self.tier(table);
+        // A key that has often thawed is dead in many segments, and live at most in the newest of them.
+        let is_whole = columns.len() == tier.layout.keys;
+        let mut at_once = if is_whole { 1 } else { SLOTS };
+        while !keys.is_empty() {
+            let newest = keys
+                .iter_mut()
+                .map(|(key, slots)| (*key, tier.take_newest(slots, at_once)));
+            let (blocks, mut is_found) = (
+                tier.blocks_in(sought, &Vec::from_iter(newest)),
+                vec![false; len],
+            );
+            self.cold().search(tier, sought, &blocks, |it| {
+                let liveness = &tier.segments[it.address.segment].liveness;
+                let is_live =
+                    |row: &usize| liveness.is_live(tier.position(it.address, it.block, *row));
+                for row in it.rows.clone().filter(is_live) {
+                    found.push((it.address, Arc::clone(it.block), row));
+                    // Other boxed values may have the same ordinal.
+                    let mut key = ordinals[it.key * columns.len()..][..columns.len()].iter();
+                    is_found[it.key] = is_whole && !key.any(|it| is_boxed(*it));
+                }
+            });
+            keys.retain(|(key, slots)| !is_found[*key] && !slots.is_empty());
+            at_once *= 4;
+        }
+        self.tier_mut(table).enter_wanted_listing();
         self.thaw(table, found);
     }
 

@@ -3,13 +3,14 @@
 //! For each order, the rows' keys are sorted, and the rows are then packed as they are at that moment.
 //! A row that is no longer quiet is left out. If the first copy already has it, it never enters.
 //!
-//! A file is the blocks of each copy, and then the filters.
+//! A file is the blocks of each copy, then the long listings, and then the footer.
 
+use super::Tier;
 use super::block::BlockWriter;
 use super::file::Shelf;
-use super::filter::FilterWriter;
+use super::footer::Footer;
 use super::layout::{Layout, Role};
-use super::liveness::Liveness;
+use super::listing::ListingWriter;
 use super::quiet::Quiet;
 use super::record::{Deadlines, NEVER, Record};
 use super::segment::{Segment, SortedCopy};
@@ -37,16 +38,27 @@ pub(super) struct SegmentWriter {
     copy: SortedCopy,
     copies: Vec<SortedCopy>,
     deadlines: Vec<Deadlines>,
-    filters: Vec<FilterWriter>,
+    listings: Vec<ListingWriter>,
+    /// The last key of this copy. For each copy and column of its order, how many keys first differ there.
+    last_key: Vec<Word>,
+    breaks: Vec<Vec<u32>>,
     bytes: Vec<u8>,
 }
 
 impl SegmentWriter {
-    pub fn new(layout: &Layout, table: usize, rows: Vec<u32>) -> Self {
-        let filters = layout.filters.iter().map(|_| FilterWriter::new(rows.len()));
+    pub fn new(tier: &Tier, table: usize, rows: Vec<u32>) -> Self {
+        let Layout {
+            listed,
+            orders,
+            keys,
+            ..
+        } = &*tier.layout;
+        let listing = |set| ListingWriter::new(rows.len(), tier.needs_long_listings(set));
         Self {
             table,
-            filters: filters.collect(),
+            listings: (0..listed.len()).map(listing).collect(),
+            last_key: vec![0; *keys],
+            breaks: vec![vec![0; *keys + 1]; orders.len()],
             rows,
             positions: Vec::new(),
             sorted: 0,
@@ -62,8 +74,8 @@ impl SegmentWriter {
     }
 
     pub fn bytes(&self) -> usize {
-        let per_row = 2 * size_of::<u32>() + 2 * self.filters.len();
-        self.rows.len() * per_row + self.sorter.bytes() + self.bytes.len()
+        let listings: usize = self.listings.iter().map(ListingWriter::bytes).sum();
+        2 * size_of_val(&self.rows[..]) + listings + self.sorter.bytes() + self.bytes.len()
     }
 
     /// Works on about `most` rows, and says how many that was. `None` once every copy is made.
@@ -89,7 +101,8 @@ impl SegmentWriter {
         }
         let next = std::iter::from_fn(|| self.sorter.pop()).take(most.min(STRIDE));
         let (next, record) = (Vec::from_iter(next), &mut Record::default());
-        (next.iter()).for_each(|&at| stored.prefetch(self.rows[at as usize]));
+        let rows = Vec::from_iter(next.iter().map(|at| self.rows[*at as usize]));
+        Quiet::prefetch(cell, self.table, rows.iter().copied());
         for &at in &next {
             match quiet.admits(cell, self.table, self.rows[at as usize]) {
                 true => self.pack(cell, at as usize, record),
@@ -112,15 +125,21 @@ impl SegmentWriter {
     fn pack(&mut self, cell: &Cell, at: usize, record: &mut Record) {
         let (layout, row) = (&*cell.tier(self.table).layout, self.rows[at]);
         let deadlines = cell.record(self.table, row, record);
+        let (order, mut differs_at) = (&layout.orders[self.copies.len()], layout.keys);
+        for (at, (last, &column)) in self.last_key.iter_mut().zip(order).enumerate().rev() {
+            if std::mem::replace(last, record.words[column]) != *last {
+                differs_at = at;
+            }
+        }
+        self.breaks[self.copies.len()][differs_at] += 1;
         if self.block.len() == 0 {
-            let order = &layout.orders[self.copies.len()];
             (self.copy.fences).extend(order.iter().map(|&column| record.words[column]));
             self.block_deadlines = Deadlines::OF_NO_ROWS;
             self.block_sums = vec![[Word::MAX, 0]; layout.width.sums];
         }
         if self.copies.is_empty() {
-            for (filter, (columns, _)) in self.filters.iter_mut().zip(&layout.filters) {
-                filter.add(layout.hash(columns.iter().map(|&column| record.words[column])));
+            for (listing, columns) in self.listings.iter_mut().zip(&layout.listed) {
+                listing.add(|| layout.hash(columns.iter().map(|&column| record.words[column])));
             }
             self.block_deadlines = self.block_deadlines.and(deadlines);
             self.positions.push(row);
@@ -168,54 +187,22 @@ impl SegmentWriter {
         shelf: &dyn Shelf,
         (serial, first_id): (u64, u32),
     ) -> (Segment, Vec<u32>) {
-        // If the columns that a table is joined on nearly make a key, a filter on more would add little.
-        let is_needless = |set: usize| {
-            let (own, mut others) = (
-                &layout.filters[set].0,
-                self.filters.iter().zip(&layout.filters),
-            );
-            others.any(|(other, (columns, is_optional))| {
-                let is_within =
-                    columns.len() < own.len() && columns.iter().all(|it| own.contains(it));
-                is_within
-                    && !is_optional
-                    && other.is_crowded()
-                    && !matches!(layout.role, Role::Root)
-            })
+        let finish = |(listing, columns): (ListingWriter, &Vec<usize>)| {
+            let values = |order: usize| self.breaks[order][..columns.len()].iter().sum();
+            listing.finish(layout.order_for(columns).map(values), &mut self.bytes)
         };
-        let needless = Vec::from_iter((0..self.filters.len()).map(is_needless));
-        let writers = self
-            .filters
-            .into_iter()
-            .enumerate()
-            .filter(|(set, _)| !needless[*set]);
-        let finish = |(set, it): (usize, FilterWriter)| {
-            it.finish(set, layout.filters[set].1, &mut self.bytes)
-        };
-        let mut filters = Vec::from_iter(writers.filter_map(finish));
-        filters.sort_by_key(|filter| filter.file_bytes());
-        let next_deadline = self
-            .deadlines
-            .iter()
-            .map(Deadlines::first)
-            .min()
-            .unwrap_or(NEVER);
-        if next_deadline == NEVER {
+        let listings = Vec::from_iter(self.listings.into_iter().zip(&layout.listed).map(finish));
+        if self.deadlines.iter().all(|it| it.first() == NEVER) {
             self.deadlines = Vec::new();
         }
-        let segment = Segment {
-            serial,
-            first_id,
-            rows: self.rows.len() as u32,
-            liveness: Liveness::new(self.rows.len() as u32),
-            file_bytes: self.bytes.len(),
-            file: shelf.put(self.bytes),
+        let footer = Footer {
             copies: self.copies,
-            filters,
+            listings,
             deadlines: self.deadlines,
-            next_deadline,
         };
-        (segment, self.rows)
+        let footer = footer.write(layout, &mut self.bytes);
+        let segment = Segment::open(layout, shelf.put(self.bytes), footer, (serial, first_id));
+        (segment.expect("it has just been written"), self.rows)
     }
 }
 

@@ -3,8 +3,9 @@
 use std::collections::BTreeMap;
 
 use skewproof_aggregate::Failure;
-use skewproof_query::{Expr, SqlError, Value, View};
+use skewproof_query::{Expr, SqlError, Value};
 
+use super::contest::Contest;
 use super::search::{DeltaJoin, keep};
 use crate::payload::{FAILED, add_to_sum, argument};
 use crate::plan::Expressions;
@@ -27,6 +28,9 @@ impl DeltaJoin<'_, '_> {
         let mut variables = vec![Value::Null; view.variables.len()];
         let mut arguments = vec![Value::Null; view.aggregates.len()];
         let mut kept = 0;
+        let only_grows = !self.output.can_shrink()
+            && !self.program.relations[self.node.output].layout.can_fail();
+        let mut contest = Contest::new(view, &own.aggregates).filter(|_| only_grows);
         keep(tuples, width, |_, tuple| {
             for &(variable, slot) in &own.reads {
                 variables[variable] = self
@@ -48,9 +52,16 @@ impl DeltaJoin<'_, '_> {
                     .dictionary
                     .intern(&eval(&view.keys[index]).unwrap_or_default());
             }
-            evaluate_arguments(view, &own.aggregates, &mut arguments, |expr| {
-                eval(expr).unwrap_or_default()
-            });
+            for &index in &own.aggregates {
+                let mut eval = |expr: &Expr| eval(expr).unwrap_or_default();
+                arguments[index] = match (argument(view, index), &mut contest) {
+                    (Some(row), Some(contest)) if contest.aggregate == index => {
+                        let key = self.node.output_slots.iter().map(|&slot| tuple[slot]);
+                        contest.enter(key, row, eval)
+                    }
+                    (expr, _) => expr.map(&mut eval).unwrap_or_default(),
+                };
+            }
             let payload = payloads.row_mut(kept);
             match errors.iter().min() {
                 None => record(own, payload, &arguments, self.dictionary),
@@ -82,17 +93,6 @@ impl DeltaJoin<'_, '_> {
             *least = self.dictionary.intern_extreme(&failure);
         }
         *least
-    }
-}
-
-fn evaluate_arguments(
-    view: &View,
-    aggregates: &[usize],
-    values: &mut [Value],
-    mut eval: impl FnMut(&Expr) -> Value,
-) {
-    for &index in aggregates {
-        values[index] = argument(view, index).map(&mut eval).unwrap_or_default();
     }
 }
 

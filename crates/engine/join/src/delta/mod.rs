@@ -16,6 +16,7 @@
 //! fan-out. A star join follows its links (`star`), and any other node searches its tables
 //! (`search`), except where it can add up a row's matches without visiting them (`ordered`).
 
+mod contest;
 mod expressions;
 mod heavy;
 mod intersection;

@@ -55,7 +55,7 @@ impl Ranges {
     /// `None` if the alias has no range.
     pub fn of(program: &Program, alias: usize) -> Option<Self> {
         let ranges = Vec::from_iter(program.view.ranges_of(alias).copied());
-        let end = program.inputs[alias].variables();
+        let end = program.inputs.get(alias)?.variables();
         let columns = end - ranges.len()..end;
         (!ranges.is_empty()).then_some(Self { ranges, columns })
     }
@@ -95,13 +95,15 @@ impl Cell {
         self.now = self.now.max(time_micros);
         self.expire_hot_rows();
         while self.cold.is_some() && !self.program.view.ranges.is_empty() {
+            let vacancies = self.factors[0].table.vacancies();
             // The rows that a join has thawed may be due too.
             let has_due = |panes: &Panes| panes.slots.calendar.has_due(self.now);
             if !self.panes.iter().flatten().any(has_due) && !self.thaw_some_due(self.now) {
                 break;
             }
             self.expire_hot_rows();
-            let removed = self.remove_vacant_rows();
+            self.factors[0].remove_unseen(vacancies);
+            let removed = self.remove_vacant_operands();
             self.settle_heavy_keys(Vec::new());
             self.cold
                 .iter_mut()

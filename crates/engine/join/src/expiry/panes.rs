@@ -387,6 +387,12 @@ impl Panes {
         );
     }
 
+    /// The part of [`Self::bytes`] that is free slots.
+    pub fn spare_bytes(&self) -> usize {
+        let rows = &self.slots.rows;
+        rows.bytes().saturating_sub(self.len() * rows.row_bytes())
+    }
+
     pub fn bytes(&self) -> usize {
         let Slots {
             layout,

@@ -149,6 +149,17 @@ impl Heavy {
         root.add(&rows, products.batch(), &self.root.layout, boxes);
     }
 
+    /// The key with its base and then with what is pending, and a version after which neither has changed.
+    pub fn snapshot(&mut self) -> (Block, u64) {
+        let (stored, width) = (&mut self.payloads.table.rows, self.operand.layout.width());
+        let mut rows = Block::new(self.operand.delta_shape().width);
+        for part in [Part::Base, Part::Pending] {
+            rows.words.extend(&self.key);
+            rows.push(stored.get(part as u32).after(KEY).first(width));
+        }
+        (rows, stored.watch(0))
+    }
+
     /// The coefficients, where they can shrink.
     pub fn target(&mut self) -> Target<'_> {
         Target::of_factor(&mut self.coefficients, &self.root.layout, &mut self.totals)

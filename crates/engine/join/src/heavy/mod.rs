@@ -28,8 +28,8 @@
 //! key that becomes empty is made light first. So the stored rows still say which groups exist, by
 //! their number of terms. Coefficients can shrink too, and are kept as any sum is in `signed`.
 //!
-//! The dimension's own table always holds the whole payload. Snapshots therefore know nothing of
-//! heavy keys, and a cell that is built from one finds its own. Only the star that makes the root
+//! The dimension's own table always holds the whole payload. Its pages therefore know nothing of
+//! heavy keys, and a cell that is built from them finds its own. Only the star that makes the root
 //! factor has heavy keys; a fan-out in any other node is joined on arrival.
 
 mod key;
@@ -41,7 +41,7 @@ pub(crate) use key::{Heavy, HeavyAt, Part};
 pub use policy::HeavyPolicy;
 
 use crate::plan::Program;
-use crate::storage::Row;
+use crate::storage::{Block, Row};
 use crate::word::Boxes;
 
 /// About what the index takes for one coefficient.
@@ -118,6 +118,17 @@ impl HeavyKeys {
         self.slots.iter().flatten()
     }
 
+    /// For each key that is heavy now: its slot, its operand, and its [`Heavy::snapshot`].
+    pub fn snapshot(&mut self) -> Vec<(u32, usize, Block, u64)> {
+        let mut slots = Vec::from_iter(self.active.iter().map(|(key, slot)| (*slot, key.0)));
+        slots.sort_unstable();
+        let snapshot = |(slot, operand)| {
+            let (rows, changed_at) = self.get_mut(slot).snapshot();
+            (slot, operand, rows, changed_at)
+        };
+        slots.into_iter().map(snapshot).collect()
+    }
+
     /// Whether no root row has a coefficient at any readable version.
     #[inline]
     pub fn is_unused(&self) -> bool {
@@ -158,6 +169,7 @@ impl HeavyKeys {
     /// Indexes the coefficients that a key has gained since it had `known` of them.
     pub fn index_terms(&mut self, slot: u32, known: u32) {
         for row in known..self.get(slot).coefficients.table.rows.len() {
+            skewproof_slice::spend(2);
             let root = self.get(slot).root_of(row);
             self.terms.entry(root).or_default().push(Term { slot, row });
         }

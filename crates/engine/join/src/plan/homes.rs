@@ -117,7 +117,7 @@ pub(super) fn store_factors(
         .iter()
         .copied()
         .collect();
-    if !group.is_empty() && group.len() < columns.len() {
+    if !group.is_empty() && group.len() < columns.len() && program.view.shape != Shape::Ordered {
         program.factors[0]
             .shape
             .lookup(group.iter().copied().collect());

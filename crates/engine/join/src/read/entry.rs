@@ -1,11 +1,13 @@
 //! One key of a reading, and the multiplication of its factors.
 
+use std::borrow::Cow;
+
 use skewproof_aggregate::{Count, Failure, GroupFailures, Partial, State};
 use skewproof_query::Value;
 
 use super::{FactorRow, Reading};
 use crate::storage::Row;
-use crate::word::Boxes;
+use crate::word::{Boxes, NULL};
 
 /// One value of the view's keys in a cell. It works out only what it is asked for.
 #[derive(Clone, Copy)]
@@ -37,6 +39,25 @@ impl<'a> Entry<'a> {
     pub fn key_value(&self, key: usize) -> Value {
         self.reading
             .key_value(self.parts[0].1.words, self.root_boxes, key)
+    }
+
+    /// The same, without copying a text.
+    #[inline]
+    pub fn lend_key(&self, key: usize) -> Cow<'a, Value> {
+        let word = self.parts[0].1.words[self.reading.cell.program.key_columns[key]];
+        (self.root_boxes.get(word)).map_or_else(|| Cow::Owned(self.key_value(key)), Cow::Borrowed)
+    }
+
+    /// How many combinations it has in this cell, unless any has failed.
+    #[inline]
+    pub fn count_unless_failed(&self) -> Option<Count> {
+        self.rows().try_fold(1, |all: Count, row| {
+            let layout = &row.relation.layout;
+            let words = &row.payload().words[layout.extremes_at()..];
+            let mut extremes = layout.extremes.iter().zip(words);
+            let is_good = extremes.all(|(it, word)| it.aggregate.is_some() || *word == NULL);
+            is_good.then(|| all.saturating_mul(row.count()))
+        })
     }
 
     /// Its row in one of the [factors](Reading::factors).

@@ -30,14 +30,44 @@ pub(super) struct Fetched {
     pub boxes: Boxes,
 }
 
-/// Bounds on the root rows in one block of a segment, which are known without reading it.
+/// Bounds on the root rows in a segment or in one of its blocks, which are known without reading it.
 #[derive(Clone, Copy)]
 pub struct Bounds<'a> {
     reading: Reading<'a>,
+    segment: usize,
     columns: &'a [[Word; 2]],
 }
 
+/// Where the frozen entries that have some keys can be.
+pub enum Reach {
+    /// Under this row of a side, if it has such a row.
+    Row(Option<u32>),
+    /// In these [segments](Bounds::segment).
+    Segments(Vec<usize>),
+}
+
 impl Bounds<'_> {
+    /// A number for the segment, which holds until the cell next changes.
+    pub fn segment(&self) -> usize {
+        self.segment
+    }
+
+    /// The product of the rows' counts in all the side factors but one is at most this share of the product
+    /// of those factors' [greatest counts](Reading::max_count), each taken as at least 1.
+    pub fn share_of_sides(&self, except: usize) -> f64 {
+        let cell = self.reading.cell;
+        let segment = (cell.frozen_tier(cell.tables.len())).map(|it| &it.segments[self.segment]);
+        let share = |side: usize| {
+            let greatest = cell.factors[side].greatest_count();
+            as_double(segment.map_or(greatest, |it| it.side_bound(side)).max(1))
+                / as_double(greatest.max(1))
+        };
+        (1..cell.factors.len())
+            .filter(|it| *it != except)
+            .map(share)
+            .product()
+    }
+
     /// Whether an expression may have failed in one of the rows.
     pub fn may_have_failed(&self) -> bool {
         let root = self.reading.relation(0);
@@ -99,9 +129,7 @@ impl Frozen<'_> {
                 if segment.liveness.was_live(position, self.seal) {
                     if order > 0 {
                         let place = (order as u32, first + row as u32);
-                        self.cold
-                            .found_at
-                            .insert(segment.name_of(position), place, 0);
+                        self.cold.found_at.insert(segment.name_of(position), place);
                     }
                     visit(found.key, segment.first_id + position);
                 }
@@ -109,15 +137,13 @@ impl Frozen<'_> {
         });
     }
 
-    /// The block in which to read an id, its row there, and whether it is live.
-    fn place_of(self, id: u32) -> Option<(Address, usize, bool)> {
+    /// The block in which to read an id, its row there, and whether it is live. One that is read with the id next
+    /// to it is best read in the first copy.
+    fn place_of(self, id: u32, has_neighbour: bool) -> Option<(Address, usize, bool)> {
         let (segment, position) = self.tier.locate(id)?;
         let held = &self.tier.segments[segment];
-        let (order, row) = self
-            .cold
-            .found_at
-            .get(held.name_of(position))
-            .unwrap_or((0, position));
+        let found = (!has_neighbour).then(|| self.cold.found_at.get(held.name_of(position)));
+        let (order, row) = found.flatten().unwrap_or((0, position));
         let (copy, order) = (&held.copies[order as usize], order as usize);
         let block = copy.block_of(row);
         let is_live = held.liveness.was_live(position, self.seal);
@@ -150,6 +176,11 @@ impl<'a> Reading<'a> {
             cold.seal_of(self.version()),
         );
         Some(Frozen { cold, tier, seal })
+    }
+
+    /// Whether the cell has frozen rows, or soon may.
+    pub fn may_freeze(&self) -> bool {
+        self.cell.cold.is_some()
     }
 
     /// Whether an id can lose its entry, because rows leave the view or because they move.
@@ -203,6 +234,7 @@ impl<'a> Reading<'a> {
     fn bounds(&self, tier: &'a Tier, at: Address) -> Bounds<'a> {
         Bounds {
             reading: *self,
+            segment: at.segment,
             columns: tier.segments[at.segment].copies[at.order].bounds_of(at.block),
         }
     }
@@ -223,29 +255,124 @@ impl<'a> Reading<'a> {
         &self,
         side: usize,
         rows: &[FactorRow<'_>],
+        may_matter: impl FnMut(usize, Bounds<'_>) -> bool,
+        visit: impl FnMut(usize, u32),
+    ) {
+        self.frozen_ids_within((side, rows), |_| true, may_matter, visit);
+    }
+
+    /// The search for the root rows under some rows of a side. It borrows `ordinals`.
+    fn sought_under<'b>(
+        &'b self,
+        tier: &Tier,
+        (side, rows): (usize, &[FactorRow<'_>]),
+        ordinals: &'b mut Vec<Word>,
+    ) -> Sought<'b> {
+        let columns = &self.cell.program.factors[side].columns;
+        let words = (rows.iter()).flat_map(|held| &held.row.words[..columns.len()]);
+        ordinals.extend(words.map(|it| tier.layout.ordinal(*it, self.cell.dictionary.boxes())));
+        Sought {
+            columns,
+            ordinals,
+            len: rows.len(),
+        }
+    }
+
+    /// How many segments may have entries under each of these rows of a side, in all.
+    pub fn segments_under(&self, side: usize, rows: &[FactorRow<'_>]) -> usize {
+        let (frozen, ordinals) = (self.frozen().filter(|_| !rows.is_empty()), &mut Vec::new());
+        frozen.map_or(0, |Frozen { tier, .. }| {
+            (tier.segments_for(self.sought_under(tier, (side, rows), ordinals))).count()
+        })
+    }
+
+    /// It is a row of the side if these values of some keys name one.
+    pub fn reach_of(&self, side: usize, fixed: &[(usize, Value)]) -> Reach {
+        let program = &self.cell.program;
+        let given =
+            |column| (fixed.iter()).find(|it| program.key_columns.get(it.0) == Some(column));
+        let of_side = program.factors[side]
+            .columns
+            .iter()
+            .map(|it| given(it).cloned());
+        if let Some(of_side) = Option::<Vec<_>>::from_iter(of_side).filter(|it| !it.is_empty()) {
+            let word = |value| Some(self.resolve(std::slice::from_ref(value))?[0].1);
+            let key = Option::<Vec<_>>::from_iter(of_side.iter().map(word));
+            return Reach::Row(key.and_then(|key| self.factor(side).table.find(&key)));
+        }
+        let Some((Frozen { tier, .. }, (fixed, boxes))) = self.frozen().zip(self.words_of(fixed))
+        else {
+            return Reach::Segments(Vec::new());
+        };
+        let (columns, ordinals) = &prefix_of(tier, &fixed, &boxes);
+        let sought = Sought {
+            columns,
+            ordinals,
+            len: 1,
+        };
+        Reach::Segments(match columns.is_empty() {
+            true => (0..tier.segments.len()).collect(),
+            false => tier.segments_for(sought).collect(),
+        })
+    }
+
+    /// The columns and the words of some keys' values, with their own boxes. `None` if no row could have them.
+    fn words_of(&self, fixed: &[(usize, Value)]) -> Option<(Vec<(usize, Word)>, Boxes)> {
+        let (types, mut values) = (&self.relation(0).types, Dictionary::default());
+        let resolve = |(key, value): &(usize, Value)| {
+            let column = *self.cell.program.key_columns.get(*key)?;
+            Some((column, values.intern(&as_type(value, types[column])?)))
+        };
+        let words = Option::from_iter(fixed.iter().map(resolve))?;
+        Some((words, values.into_boxes()))
+    }
+
+    /// [`Self::frozen_ids_under`], which may also pass over the segments that fail a test.
+    pub fn frozen_ids_within(
+        &self,
+        (side, rows): (usize, &[FactorRow<'_>]),
+        mut test: impl FnMut(Bounds<'_>) -> bool,
         mut may_matter: impl FnMut(usize, Bounds<'_>) -> bool,
         visit: impl FnMut(usize, u32),
     ) {
         let Some(frozen) = self.frozen().filter(|_| !rows.is_empty()) else {
             return;
         };
-        let (columns, layout) = (
-            &self.cell.program.factors[side].columns,
-            &frozen.tier.layout,
-        );
-        let words = rows
-            .iter()
-            .flat_map(|held| &held.row.words[..columns.len()]);
-        let ordinals =
-            &Vec::from_iter(words.map(|it| layout.ordinal(*it, self.cell.dictionary.boxes())));
-        let sought = Sought {
-            columns,
-            ordinals,
-            len: rows.len(),
-        };
-        let mut blocks = frozen.tier.blocks_for(sought);
+        let ordinals = &mut Vec::new();
+        let sought = self.sought_under(frozen.tier, (side, rows), ordinals);
+        let mut blocks = frozen.tier.blocks_within(sought, |segment| {
+            test(Bounds {
+                reading: *self,
+                segment,
+                columns: &frozen.tier.segments[segment].bounds,
+            })
+        });
         blocks.retain(|&(address, row)| may_matter(row, self.bounds(frozen.tier, address)));
         frozen.search(sought, &blocks, visit);
+    }
+
+    /// Says that these ids, which are all under one row of a side, are about to be read. Where several lie in
+    /// one segment, they are found together in the copy that is sorted for that side.
+    pub fn expect_under(&self, side: usize, row: FactorRow<'_>, ids: &[u32]) {
+        let Some(Frozen { cold, tier, .. }) = ids.get(1).and_then(|_| self.frozen()) else {
+            return;
+        };
+        if tier
+            .layout
+            .order_for(&self.cell.program.factors[side].columns)
+            == Some(0)
+        {
+            return;
+        }
+        let mut forgotten = vec![0; tier.segments.len()];
+        for (segment, position) in ids.iter().filter_map(|id| tier.locate(*id)) {
+            let place = cold.found_at.get(tier.segments[segment].name_of(position));
+            forgotten[segment] += usize::from(place.is_none());
+        }
+        if forgotten.iter().any(|ids| *ids > 1) {
+            let test = |it: Bounds<'_>| forgotten[it.segment] > 1;
+            self.frozen_ids_within((side, &[row]), test, |_, it| test(it), |_, _| {});
+        }
     }
 
     /// [`Self::lookup`] for frozen ids.
@@ -257,20 +384,11 @@ impl<'a> Reading<'a> {
         let Some(frozen) = self.frozen() else {
             return Some((Vec::new(), 0));
         };
-        let (types, mut values) = (&self.relation(0).types, Dictionary::default());
-        let resolve = |(key, value): &(usize, Value)| {
-            let column = *self.cell.program.key_columns.get(*key)?;
-            Some((column, values.intern(&as_type(value, types[column])?)))
-        };
-        let Some(fixed) = Option::<Vec<_>>::from_iter(fixed.iter().map(resolve)) else {
+        let Some((fixed, boxes)) = self.words_of(fixed) else {
             return Some((Vec::new(), 0));
         };
-        let (layout, boxes) = (&frozen.tier.layout, values.into_boxes());
-        let columns = &layout.longest_prefix(&Vec::from_iter(fixed.iter().map(|it| it.0)));
-        let given = columns
-            .iter()
-            .filter_map(|column| fixed.iter().find(|it| it.0 == *column));
-        let ordinals = &Vec::from_iter(given.map(|it| layout.ordinal(it.1, &boxes)));
+        let types = &self.relation(0).types;
+        let (columns, ordinals) = &prefix_of(frozen.tier, &fixed, &boxes);
         let sought = Some(Sought {
             columns,
             ordinals,
@@ -317,10 +435,14 @@ impl<'a> Reading<'a> {
         let Some(frozen @ Frozen { cold, tier, .. }) = self.frozen() else {
             return Fetched { rows, boxes };
         };
+        let has_neighbour = |at: usize| {
+            let near = &ids[at.saturating_sub(1)..ids.len().min(at + 2)];
+            near.iter().any(|it| it.abs_diff(ids[at]) == 1)
+        };
         let places = ids
             .iter()
             .enumerate()
-            .filter_map(|(at, id)| Some((frozen.place_of(*id)?, at)));
+            .filter_map(|(at, id)| Some((frozen.place_of(*id, has_neighbour(at))?, at)));
         let mut places = Vec::from_iter(places);
         places.sort_unstable();
         cold.prefetch(tier, places.iter().map(|(place, _)| place.0));
@@ -338,4 +460,12 @@ impl<'a> Reading<'a> {
         }
         Fetched { rows, boxes }
     }
+}
+
+/// The most of some fixed columns that start an order, and their ordinals.
+fn prefix_of(tier: &Tier, fixed: &[(usize, Word)], boxes: &Boxes) -> (Vec<usize>, Vec<Word>) {
+    let columns = (tier.layout).longest_prefix(&Vec::from_iter(fixed.iter().map(|it| it.0)));
+    let given = (columns.iter()).filter_map(|column| fixed.iter().find(|it| it.0 == *column));
+    let ordinals = given.map(|it| tier.layout.ordinal(it.1, boxes)).collect();
+    (columns, ordinals)
 }

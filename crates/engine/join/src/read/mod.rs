@@ -17,7 +17,7 @@ use std::sync::Arc;
 use skewproof_query::{Type, Value, View};
 
 pub use entry::Entry;
-pub use frozen::Bounds;
+pub use frozen::{Bounds, Reach};
 pub use heavy::{Effect, HeavyKey};
 pub use measure::{Measure, as_double};
 pub use rows::{FactorRow, RootRows};
@@ -71,7 +71,7 @@ impl<'a> Reading<'a> {
         };
         if let Some(fixed) = self.resolve(fixed) {
             let (slice, boxes) = (self.slice(&fixed), self.cell.dictionary.boxes());
-            self.visit(self.matching(&slice, &fixed), boxes, &mut visit);
+            self.visit(self.matching(&slice, &fixed), boxes, &[], &mut visit);
         }
         let all = || self.stretches().skip(1).flatten().collect();
         let ids = self
@@ -229,33 +229,44 @@ impl<'a> Reading<'a> {
         })
     }
 
+    /// The row of a side factor that has the key in a root row.
+    fn find_side(
+        &self,
+        side: usize,
+        (number, row): (u32, Row<'_>),
+        root_boxes: &Boxes,
+        key: &mut Vec<Word>,
+    ) -> Option<u32> {
+        let columns = self.cell.program.factors[side].columns.iter();
+        key.clear();
+        key.extend(columns.map(|&column| row.words[column]));
+        for word in key.iter_mut().filter(|_| number >= FIRST_FROZEN_ID) {
+            if let Some(value) = root_boxes.get(*word) {
+                *word = self.cell.dictionary.find(value)?;
+            }
+        }
+        self.factor(side).table.find(key)
+    }
+
     /// Visits the entries that some rows of the root factor make, whose boxed values are in `root_boxes`.
+    /// `sides` is empty, or what [`Self::find_sides`] gave for them.
     fn visit(
         &self,
         rows: impl Iterator<Item = (u32, Row<'a>)>,
         root_boxes: &Boxes,
+        sides: &[u32],
         mut visit: impl FnMut(Entry<'_>) -> ControlFlow<()>,
     ) {
         let (mut parts, mut key) = (Vec::new(), Vec::new());
         let mut completed = Block::new(self.factor(0).width());
-        'rows: for (number, row) in rows {
+        let len = sides.len() / (self.factors() - 1).max(1);
+        'rows: for (at, (number, row)) in rows.enumerate() {
             parts.clear();
             parts.push((number, row));
-            for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
-                key.clear();
-                key.extend(plan.columns.iter().map(|&column| row.words[column]));
-                for word in key.iter_mut().filter(|_| number >= FIRST_FROZEN_ID) {
-                    match root_boxes
-                        .get(*word)
-                        .map(|it| self.cell.dictionary.find(it))
-                    {
-                        Some(Some(known)) => *word = known,
-                        Some(None) => continue 'rows,
-                        None => {}
-                    }
-                }
-                let number = self.factor(side).table.find(&key);
-                match number.and_then(|number| Some((number, self.row(side, number)?))) {
+            for side in 1..self.factors() {
+                let found = (sides.get((side - 1) * len + at).copied())
+                    .or_else(|| self.find_side(side, (number, row), root_boxes, &mut key));
+                match found.and_then(|number| Some((number, self.row(side, number)?))) {
                     Some(part) if !self.is_empty(side, part.1) => parts.push(part),
                     _ => continue 'rows,
                 }

@@ -219,23 +219,48 @@ impl<'a> Reading<'a> {
         boxes: &Boxes,
         mut visit: impl FnMut(Entry<'_>),
     ) {
-        self.prefetch_sides(&rows);
-        self.visit(rows.into_iter(), boxes, |entry| {
+        let sides = self.find_sides(&rows);
+        // A frozen row's words are not the cell's, so for those the search has only warmed the cache.
+        let are_hot = rows.first().is_some_and(|(id, _)| *id < FIRST_FROZEN_ID);
+        let sides = if are_hot { &sides[..] } else { &[] };
+        self.visit(rows.into_iter(), boxes, sides, |entry| {
             visit(entry);
             ControlFlow::Continue(())
         });
     }
 
-    /// Probes the side factors for all of these rows at once, so that their cache misses overlap.
-    fn prefetch_sides(&self, rows: &[(u32, Row<'_>)]) {
-        let mut keys = Vec::new();
-        for (side, plan) in self.cell.program.factors.iter().enumerate().skip(1) {
-            keys.clear();
-            for (_, row) in rows {
-                keys.extend(plan.columns.iter().map(|&column| row.words[column]));
+    /// Visits the side factors' rows of those of at most a [`STRIDE`] of hot ids that have an entry.
+    pub fn sides_of(&self, ids: &[u32], mut visit: impl FnMut(u32, &[FactorRow<'a>])) {
+        let (rows, mut parts) = (Vec::from_iter(self.matching(ids, &[])), Vec::new());
+        let sides = self.find_sides(&rows);
+        for (at, (id, _)) in rows.iter().enumerate() {
+            let part = |side| self.factor_row(side, sides[(side - 1) * rows.len() + at]);
+            parts.clear();
+            parts.extend(
+                (1..self.factors())
+                    .filter_map(part)
+                    .filter(|it| !it.is_empty()),
+            );
+            if parts.len() + 1 == self.factors() {
+                visit(*id, &parts);
             }
-            (self.factor(side).table).find_all(&keys, &mut [0; STRIDE][..rows.len()]);
         }
+    }
+
+    /// For each side factor in turn, the number of its row for each of these, which may be beyond its
+    /// last. They are probed all at once, so that their cache misses overlap.
+    fn find_sides(&self, rows: &[(u32, Row<'_>)]) -> Vec<u32> {
+        let (mut keys, mut found) = (Vec::new(), vec![0; rows.len() * (self.factors() - 1)]);
+        for (side, found) in (1..).zip(found.chunks_mut(rows.len().max(1))) {
+            let columns = &self.cell.program.factors[side].columns;
+            keys.clear();
+            keys.reserve(rows.len() * columns.len());
+            for (_, row) in rows {
+                keys.extend(columns.iter().map(|&column| row.words[column]));
+            }
+            self.factor(side).table.find_all(&keys, found);
+        }
+        found
     }
 }
 

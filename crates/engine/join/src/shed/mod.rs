@@ -65,6 +65,11 @@ impl Shedding {
         self.survey.inputs_found
     }
 
+    /// About how many frozen rows would thaw, and how many others would be read with them.
+    pub fn frozen_rows(&self) -> (usize, usize) {
+        self.survey.frozen.unwrap_or_default()
+    }
+
     /// Those of some inputs that stay, encoded.
     fn staying(&self, view: &View, inputs: &Inputs) -> Option<Vec<u8>> {
         let (alias, (cells, index)) = (inputs.alias(), self.place);

@@ -1,6 +1,6 @@
 //! The values that a change of plan moves, and which cells can shed them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_hash::{Seed, Set};
 use skewproof_hypercube::{CellIndex, Plan};
@@ -9,8 +9,8 @@ use skewproof_query::{Type, Value, Variable, View};
 use crate::page::Content;
 use crate::plan::Relation;
 use crate::storage::Batch;
-use crate::word::{Boxes, SIGN, Word, is_integer, is_plain};
-use crate::{Page, join_graph};
+use crate::word::{Boxes, SIGN, Word, is_boxed, is_integer, is_plain};
+use crate::{Inputs, Page, join_graph};
 
 /// Whether the view's cells can shed values of its group keys. A table's deletions, a ranking's leaders and
 /// readers' distinct values are kept beside the rows, and would be left behind.
@@ -68,7 +68,7 @@ impl MovedKeys {
     pub fn may_be_in(&self, page: &Page) -> bool {
         let mut columns = self.columns(&page.relation);
         match &page.content {
-            Content::Failed(_) => false,
+            Content::Failed(_) | Content::Results(_) => false,
             Content::Frozen(_) => columns.next().is_some(),
             Content::Rows(rows, boxes) => {
                 columns.any(|column| column.rows_in(rows.batch(), boxes).next().is_some())
@@ -76,6 +76,17 @@ impl MovedKeys {
             Content::Panes(panes, boxes) => columns
                 .any(|column| panes.has_key(column.at, |word| column.moved(word, boxes).is_some())),
         }
+    }
+
+    /// Those that some inputs have, each with its variable.
+    pub fn among(&self, inputs: &Inputs) -> BTreeSet<(Variable, u64)> {
+        let mut found = BTreeSet::new();
+        for column in self.columns(&inputs.relation) {
+            let words = inputs.columns.words[column.at].iter();
+            let values = words.filter_map(|word| column.moved(*word, &inputs.boxes));
+            found.extend(values.map(|value| (inputs.relation.keys[column.at], value)));
+        }
+        found
     }
 
     pub(crate) fn columns<'a>(
@@ -102,6 +113,14 @@ impl MovedColumn<'_> {
             false => self.fingerprint(word, boxes),
         };
         self.values.contains(&fingerprint).then_some(fingerprint)
+    }
+
+    /// The same for a key's word as a segment has it, which for a boxed value is a part of its fingerprint.
+    pub fn may_have_moved(&self, ordinal: Word) -> bool {
+        match is_boxed(ordinal) {
+            true => (self.values.iter()).any(|it| Word::from(*it as u32).max(1) == ordinal),
+            false => self.moved(ordinal, &Boxes::default()).is_some(),
+        }
     }
 
     fn fingerprint(&self, word: Word, boxes: &Boxes) -> u64 {

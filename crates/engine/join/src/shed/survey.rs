@@ -5,8 +5,8 @@
 //! such a row, or have been written since.
 
 use super::Shedding;
-use crate::Cell;
 use crate::storage::{PAGE_ROWS, UNSEALED};
+use crate::{Cell, unless_absent};
 
 /// One step searches this many pages, which takes about half a millisecond, or one in so many of them all.
 const LEAST_PAGES: usize = 32;
@@ -17,12 +17,17 @@ pub(super) struct Survey {
     /// For each table and each page so far, the version of its last change if it had no such row.
     clean_as_of: Vec<Vec<Option<u64>>>,
     pub inputs_found: usize,
+    /// About how many frozen rows have moved values, and how many others must be read to find them.
+    pub frozen: Option<(usize, usize)>,
 }
 
 impl Cell {
     /// Does a part of the search that [`Self::shed`] will need. It changes no answer.
     pub fn survey(&mut self, shedding: &mut Shedding) {
         let tables = self.program.relations_by_table();
+        if shedding.survey.frozen.is_none() {
+            shedding.survey.frozen = unless_absent(|| self.estimate_moved(&shedding.moved));
+        }
         (shedding.survey.clean_as_of).resize(tables.len(), Vec::new());
         let pages = Vec::from_iter(
             tables

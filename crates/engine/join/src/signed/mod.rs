@@ -117,6 +117,7 @@ impl Cell {
             && self.upkeep[relation].changes.len() > 0
         {
             match self.program.view.ranking() {
+                _ if self.is_attaching => drop(self.upkeep[relation].changes.take()),
                 Some(ranking) if node + 1 == self.program.nodes.len() => {
                     self.rank_changes(ranking, relation, node);
                 }

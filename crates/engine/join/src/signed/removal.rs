@@ -17,15 +17,21 @@ const ROWS_A_VACANCY: usize = 8;
 impl Cell {
     /// Removes one seal's share of the vacant rows, and returns how many that was.
     pub(crate) fn remove_vacant_rows(&mut self) -> usize {
+        let mut removed = self.remove_vacant_operands();
+        for factor in &mut self.factors {
+            factor.remove_vacant(|_| removed += 1);
+        }
+        removed
+    }
+
+    /// The same without the factors' rows.
+    pub(crate) fn remove_vacant_operands(&mut self) -> usize {
         let mut removed = 0;
         for (node, cache) in self.program.nodes.iter().zip(&mut self.intersections) {
             removed += match &node.star {
                 Some(star) => remove_from_star(node, star, &mut self.tables),
                 None => remove_from_search(node, cache, &mut self.tables),
             };
-        }
-        for factor in &mut self.factors {
-            factor.remove_vacant(|_| removed += 1);
         }
         removed
     }

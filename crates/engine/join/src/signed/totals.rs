@@ -55,6 +55,16 @@ impl Totals {
         self.candidates.len() > self.free.len()
     }
 
+    /// Whether the word after a row's payload names its [`Candidates`].
+    pub fn names_candidates(word: Word) -> bool {
+        word & SLOT != 0
+    }
+
+    /// Whether any count is too great to be stored in its row.
+    pub fn has_overflows(&self) -> bool {
+        !self.overflows.is_empty()
+    }
+
     /// Asks for the candidates of at most a stride of rows, given the word after each one's payload.
     #[inline]
     pub fn prefetch(&self, words: impl Iterator<Item = Word>) {
@@ -231,6 +241,13 @@ impl Totals {
     /// Marks the boxed words among the terms' extremes.
     pub fn mark(&self, used: &mut Used) {
         (self.candidates.iter()).for_each(|candidates| candidates.mark(used));
+    }
+
+    /// The part of [`Self::bytes`] that is free slots.
+    pub fn spare_bytes(&self) -> usize {
+        let used = self.candidates.len() - self.free.len();
+        (self.candidates.capacity() - used) * size_of::<Candidates>()
+            + self.free.capacity() * size_of::<u32>()
     }
 
     pub fn bytes(&self) -> usize {

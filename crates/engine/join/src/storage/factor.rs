@@ -28,8 +28,10 @@
 //! A row is removed only if it is vacant now and at every mark, pinned or not. Readers ignore a
 //! vacant row whatever its key, so they cannot tell that it has left the index, nor that a new key
 //! has taken it. It keeps its stamp, so the argument above still holds for its number. A stamp is lost
-//! only with a whole page of removed rows, and only while nothing is pinned. No mark is then older
-//! than those stamps, so a stamp of zero says the same.
+//! only with a whole page of removed rows, and only while nothing is pinned. Those rows are vacant at
+//! every mark, so a stamp of zero says the same.
+
+use std::ops::Range;
 
 use skewproof_aggregate::Count;
 use skewproof_hash::Map;
@@ -147,10 +149,7 @@ impl Factor {
     /// shown each before it goes.
     pub fn remove_vacant(&mut self, mut removed: impl FnMut(Row<'_>)) {
         let key = self.table.key_width();
-        let is_vacant = |row: Row<'_>| {
-            let words = &row.words[key.words..row.words.len() - 1];
-            Row { words, ..row }.is_zero()
-        };
+        let is_vacant = |row: Row<'_>| is_vacant(row, key);
         let oldest = self.marks.get(self.pins).unwrap_or(&self.sealed).version;
         for stride in self.table.take_vacancies(oldest).chunks(STRIDE) {
             self.table.prefetch_vacancies(stride);
@@ -176,6 +175,35 @@ impl Factor {
         if self.pins == 0 {
             self.table.give_back_pages();
         }
+        self.count_pinned_vacancies();
+    }
+
+    fn count_pinned_vacancies(&mut self) {
+        let held = self.marks[..self.pins].iter().map(|it| it.vacancies.len());
+        self.table.set_pinned_vacancies(held.sum());
+    }
+
+    /// Removes at once the rows that came and went since the last seal, of those queued after the first
+    /// `earlier`. No version has seen them, so a step that thaws many results needs room for only a few.
+    pub fn remove_unseen(&mut self, earlier: usize) {
+        let key = self.table.key_width();
+        let is_unseen = |number: u32| {
+            let before = |row: &Row<'_>| {
+                (stamp(*row) > self.undo.start()).then(|| self.undo.get(stamp(*row) - 1).1)
+            };
+            let pins = self
+                .marks
+                .iter()
+                .take_while(|it| it.records < self.undo.start());
+            let pinned = pins.filter_map(|pin| self.row_at(number, pin));
+            let recent = std::iter::successors(Some(self.table.rows.get(number)), before);
+            recent.chain(pinned).all(|row| is_vacant(row, key))
+        };
+        let passes = Vec::from_iter(self.table.newest_vacancies(earlier).map(is_unseen));
+        let unseen = self.table.take_newest_vacancies(earlier, &passes);
+        unseen
+            .chunks(STRIDE)
+            .for_each(|rows| self.table.remove(rows));
     }
 
     /// The words of every row at every readable version, and of some others.
@@ -191,9 +219,20 @@ impl Factor {
         self.width
     }
 
+    /// Notes the count of a row that is kept elsewhere.
+    pub fn note_count(&mut self, count: Count) {
+        self.greatest_count = self.greatest_count.max(count);
+    }
+
     /// No row has ever had a count above this.
     pub fn greatest_count(&self) -> Count {
         self.greatest_count
+    }
+
+    /// The rows that have been added or changed since the last seal.
+    pub fn unsealed(&self) -> Vec<u32> {
+        let changed = self.undo.numbers(self.sealed.records..self.undo.end());
+        Vec::from_iter((self.sealed.rows..self.table.rows.len()).chain(changed.flatten().copied()))
     }
 
     pub fn seal(&mut self, version: u64) {
@@ -206,25 +245,28 @@ impl Factor {
         };
         let (sealed, readable) = (mark(), mark());
         self.sealed = sealed;
-        self.forget(|mark| mark.version == version);
+        let last = self.marks.len().saturating_sub(1)..self.marks.len();
+        self.forget(last, |mark| mark.version == version);
         self.marks.push(readable);
         self.table.rows.seal(version);
     }
 
     /// Drops some marks, and queues again the rows that they kept from being removed.
-    fn forget(&mut self, is_dropped: impl Fn(&VersionMark) -> bool) {
-        for mark in self.marks.extract_if(.., |mark| is_dropped(mark)) {
+    fn forget(&mut self, among: Range<usize>, is_dropped: impl Fn(&VersionMark) -> bool) {
+        for mark in self.marks.extract_if(among, |mark| is_dropped(mark)) {
             for number in mark.vacancies {
                 self.table.release(number);
                 self.table.queue_vacancy(number, self.sealed.version);
             }
         }
         self.pins = self.pins.min(self.marks.len());
+        self.count_pinned_vacancies();
     }
 
     pub fn retain(&mut self, from: u64, pinned: &[u64]) {
-        self.forget(|mark| mark.version < from && !pinned.contains(&mark.version));
-        let pins = self.marks.partition_point(|mark| mark.version < from);
+        let older = |marks: &[VersionMark]| marks.iter().take_while(|it| it.version < from).count();
+        self.forget(0..older(&self.marks), |it| !pinned.contains(&it.version));
+        let pins = older(&self.marks);
         self.pins = pins;
         let start = self
             .marks
@@ -334,6 +376,12 @@ impl Factor {
         let pinned: usize = self.pins().map(|(_, bytes)| bytes).sum();
         self.table.bytes() + self.undo.bytes() + pinned
     }
+}
+
+#[inline]
+fn is_vacant(row: Row<'_>, key: Width) -> bool {
+    let words = &row.words[key.words..row.words.len() - 1];
+    Row { words, ..row }.is_zero()
 }
 
 #[inline]

@@ -31,6 +31,7 @@ pub(crate) struct Rows {
     shared_pages: usize,
     /// What the pages that have been given back share.
     zeros: Option<Arc<Block>>,
+    pages_given_back: usize,
     /// The last version that changed any page.
     changed_at: u64,
 }
@@ -135,13 +136,18 @@ impl Rows {
     fn take_back(&mut self, page: usize) {
         let is_given_back = self.is_given_back(page);
         if let Some((block, _)) = self.shared[page].take() {
-            let block = if is_given_back {
-                let mut block = Block::new(self.width);
-                block.resize(PAGE_ROWS.min(self.len as usize - page * PAGE_ROWS));
-                block
-            } else {
-                Arc::unwrap_or_clone(block)
+            let rows = PAGE_ROWS.min(self.len as usize - page * PAGE_ROWS);
+            let mut block = match is_given_back {
+                true => Block::new(self.width),
+                false => Arc::unwrap_or_clone(block),
             };
+            if page > 0 {
+                block.reserve(PAGE_ROWS - block.batch().len());
+            }
+            if is_given_back {
+                block.resize(rows);
+                self.pages_given_back -= 1;
+            }
             self.shared_pages -= 1;
             (self.words[page], self.sums[page]) = (block.words, block.sums);
         }
@@ -236,6 +242,7 @@ impl Rows {
 
     /// Frees a page's memory. Its rows remain, and hold only zeros.
     pub fn give_back(&mut self, page: usize) {
+        self.pages_given_back += usize::from(!self.is_given_back(page));
         let zeros = self.zeros.get_or_insert_with(|| page_of_zeros(self.width));
         let before = self.shared[page].replace((Arc::clone(zeros), UNSEALED));
         self.shared_pages += usize::from(before.is_none());
@@ -252,6 +259,8 @@ impl Rows {
     pub fn truncate(&mut self, len: u32) {
         let pages = (len as usize).div_ceil(PAGE_ROWS);
         if pages < self.words.len() {
+            let dropped = pages..self.words.len();
+            self.pages_given_back -= dropped.filter(|page| self.is_given_back(*page)).count();
             self.shared_pages -= self.shared.drain(pages..).flatten().count();
             self.words.truncate(pages);
             self.sums.truncate(pages);
@@ -309,13 +318,21 @@ impl Rows {
         self.width.words * size_of::<Word>() + self.width.sums * size_of::<ExactSum>()
     }
 
+    /// Only the first page can have room for other than [`PAGE_ROWS`], so no other is looked at.
     pub fn bytes(&self) -> usize {
-        let words: usize = self.words.iter().map(Vec::capacity).sum();
-        let sums: usize = self.sums.iter().map(Vec::capacity).sum();
-        let held = (0..self.shared.len()).filter(|&page| !self.is_given_back(page));
-        let blocks = held.filter_map(|page| self.shared[page].as_ref());
-        let shared: usize = blocks.map(|(block, _)| block.bytes()).sum();
-        words * size_of::<Word>() + sums * size_of::<ExactSum>() + shared
+        let Some(first) = self.shared.first() else {
+            return 0;
+        };
+        let full = PAGE_ROWS * self.row_bytes();
+        let first = match first {
+            _ if self.is_given_back(0) => full,
+            Some((block, _)) => block.bytes(),
+            None => {
+                self.words[0].capacity() * size_of::<Word>()
+                    + self.sums[0].capacity() * size_of::<ExactSum>()
+            }
+        };
+        first + (self.words.len() - 1) * full - self.pages_given_back * full
     }
 }
 

@@ -19,6 +19,14 @@ impl Frost {
         Self { rng, chance }
     }
 
+    /// It freezes at every visit.
+    pub fn hard(self) -> Self {
+        Self {
+            chance: 1.0,
+            ..self
+        }
+    }
+
     /// May take a few steps of a round, or the whole of one.
     pub fn visit(&mut self, cell: &mut Cell) {
         let rng = &mut self.rng;

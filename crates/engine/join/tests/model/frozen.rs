@@ -8,8 +8,9 @@ use rand::prelude::*;
 use skewproof_join::{
     Cell, Inputs, MemoryShelf, Program, SegmentFile, Shelf, has_paused_for_bytes, unless_absent,
 };
-use skewproof_query::Value;
+use skewproof_query::{Catalog, Value};
 use skewproof_slice::Sliced;
+use skewproof_sql::Define;
 
 use crate::naive::Answer;
 use crate::{collect, draw, read_all};
@@ -149,4 +150,145 @@ fn damaged_or_absent_bytes_delay_a_write_and_abandon_a_read() {
         done.map(|mut it| answer(&mut it, 50)),
         Some(answer(&mut hot, 50))
     );
+}
+
+/// Forty segments of rows with these keys, the twin with none, and the blocks that some more new keys read.
+fn reads_for_new_keys(key: fn(i64) -> [i64; 2]) -> usize {
+    const EACH: i64 = 1000;
+    let disk = Disk::default();
+    let program = Program::new(draw::view("SELECT a, b, COUNT(*) FROM s0 GROUP BY 1, 2"));
+    let [mut cold, mut hot] = [(); 2].map(|()| Cell::new(Arc::clone(&program)));
+    let mut add = |cold: &mut Cell, numbers: &mut dyn Iterator<Item = i64>| {
+        let records = Vec::from_iter(numbers.map(|number| {
+            let mut record = vec![Value::Null; 7];
+            record[..2].clone_from_slice(&key(number).map(Value::Int));
+            record
+        }));
+        let inputs = program.project(
+            0,
+            &[draw::batch(&program.view().aliases[0].stream, &records)],
+        );
+        cold.insert(&inputs);
+        hot.insert(&inputs);
+    };
+    cold.use_shelf(Arc::new(disk.clone()));
+    for round in 0..40 {
+        add(&mut cold, &mut (round * EACH..(round + 1) * EACH));
+        cold.begin_freezing(1.0);
+        cold.freeze(usize::MAX);
+    }
+    assert!(cold.frozen_size().segments >= 30);
+    add(&mut cold, &mut (40 * EACH..55 * EACH));
+    let before = disk.reads.load(Relaxed);
+    add(&mut cold, &mut (55 * EACH..56 * EACH));
+    let reads = disk.reads.load(Relaxed) - before;
+    add(&mut cold, &mut (0..57 * EACH).rev().step_by(2));
+    assert_eq!(answer(&mut cold, 1), answer(&mut hot, 1));
+    reads
+}
+
+#[test]
+fn new_keys_read_no_blocks_of_many_segments_and_old_ones_are_still_found() {
+    let new_jobs = |number| [number / 50, number % 50];
+    let old_jobs = |number| [number % 3, number];
+    let scattered = |number: i64| [number.wrapping_mul(0x2545_f491_4f6c_dd1d); 2];
+    for key in [new_jobs, old_jobs, scattered] {
+        assert!(reads_for_new_keys(key) <= 2);
+    }
+}
+
+#[test]
+fn a_late_key_of_an_old_job_is_sought_only_in_the_segments_of_its_time() {
+    let disk = Disk::default();
+    let program = Program::new(draw::view("SELECT a, b, COUNT(*) FROM s0 GROUP BY 1, 2"));
+    let [mut cold, mut hot] = [(); 2].map(|()| Cell::new(Arc::clone(&program)));
+    let mut reads_for = |cold: &mut Cell, tasks: Range<i64>| {
+        let records = Vec::from_iter(tasks.step_by(2).map(|task| {
+            let mut record = vec![Value::Null; 7];
+            record[..2].clone_from_slice(&[task % 3, task].map(Value::Int));
+            record
+        }));
+        let batch = draw::batch(&program.view().aliases[0].stream, &records);
+        let (inputs, before) = (program.project(0, &[batch]), disk.reads.load(Relaxed));
+        cold.insert(&inputs);
+        hot.insert(&inputs);
+        disk.reads.load(Relaxed) - before
+    };
+    cold.use_shelf(Arc::new(disk.clone()));
+    for round in 0..40 {
+        reads_for(&mut cold, round * 4000..(round + 1) * 4000);
+        cold.begin_freezing(1.0);
+        cold.freeze(usize::MAX);
+        reads_for(&mut cold, round * 4000 + 1..round * 4000 + 50);
+    }
+    for task in [1001, 80_999, 159_003] {
+        assert!(reads_for(&mut cold, task..task + 1) <= 2);
+    }
+    reads_for(&mut cold, 0..160_000);
+    reads_for(&mut cold, 1..160_000);
+    assert_eq!(answer(&mut cold, 1), answer(&mut hot, 1));
+}
+
+#[test]
+fn rows_that_freeze_under_a_pinned_version_no_longer_count_as_hot() {
+    let [_, mut cell] = twins(&Disk::default());
+    let (before, pinned) = (cell.hot_bytes(), answer(&mut cell, 50));
+    cell.use_shelf(Arc::new(MemoryShelf));
+    cell.begin_freezing(1.0);
+    cell.freeze(usize::MAX);
+    for version in 51..100 {
+        cell.seal(version);
+        cell.retain(version, &[50]);
+    }
+    assert!(cell.hot_bytes() * 10 < before);
+    assert_eq!(cell.at(50).map(read_all), Some(pinned));
+}
+
+#[test]
+fn frozen_deletions_take_no_memory_and_are_forgotten_as_hot_ones_are() {
+    let sql = "CREATE TABLE t (k BIGINT PRIMARY KEY, v BIGINT) WITH (version_column = 'v')";
+    let view = Catalog::default().apply(sql).unwrap().view.unwrap();
+    let (program, rng) = (Program::new(view.clone()), &mut StdRng::seed_from_u64(0));
+    let mut cells = [(); 2].map(|()| Cell::new(Arc::clone(&program)));
+    cells[0].use_shelf(Arc::new(MemoryShelf));
+    cells.iter_mut().for_each(Cell::end_history);
+    for era in 1..10 {
+        let records = Vec::from_iter((0..20_000).map(|_| {
+            let [key, version] = [200_000, 100].map(|end| Value::Int(rng.random_range(0..end)));
+            vec![key, version, Value::Boolean(rng.random_bool(0.9))]
+        }));
+        let (batch, version) = (draw::batch(&view.aliases[0].stream, &records), era as u64);
+        let stamped = view.table().unwrap().stamp(&batch, version << 20, era);
+        let inputs = program.project(0, &[stamped.unwrap()]);
+        for cell in &mut cells {
+            cell.begin_era(era);
+            cell.insert(&inputs);
+            cell.begin_freezing(1.0);
+            cell.freeze(usize::MAX);
+            for later in 0..60 {
+                cell.seal(100 * version + later);
+                cell.retain(100 * version + later, &[600]);
+            }
+        }
+        for version in [100 * version + 59, 600] {
+            let [cold, hot] = cells.each_ref().map(|it| it.at(version).map(read_all));
+            assert!(cold == hot);
+        }
+        assert!(era != 5 || cells[0].hot_bytes() < 12 * cells[0].frozen_size().rows);
+    }
+}
+
+#[test]
+fn a_block_is_bounded_by_the_counts_of_the_side_rows_that_its_segment_has() {
+    let [mut cold, _] = twins(&Disk::default());
+    let mut share_after = |version, tasks: Range<i64>, times| {
+        (0..times).for_each(|_| cold.insert(&inputs(&cold, 3, tasks.clone())));
+        cold.seal(version);
+        let block = cold
+            .at(version)?
+            .block_at(skewproof_join::FIRST_FROZEN_ID)?;
+        Some(block.1.share_of_sides(0))
+    };
+    assert_eq!(share_after(50, TASKS..TASKS + 500, 8), Some(0.125));
+    assert_eq!(share_after(51, 0..500, 3), Some(0.5));
 }

@@ -1,5 +1,6 @@
 //! Random views, records and histories, checked against nested loops.
 
+mod attached;
 mod draw;
 mod edges;
 mod frost;
@@ -13,6 +14,7 @@ mod ranges;
 mod ranked;
 mod sample;
 mod saved;
+mod saved_segments;
 mod search;
 mod signed;
 mod signed_edges;
@@ -106,6 +108,9 @@ struct Run {
     checkpoint: BTreeMap<(usize, u32), Page>,
     /// Its version, its time and its answer.
     checkpointed: Option<(u64, i64, Answer)>,
+    has_results: bool,
+    /// How often the cell has been replaced by an attached one, if it may be.
+    attached: Option<attached::Count>,
     clock: Clock,
     searches: Vec<Search>,
     policy: HeavyPolicy,
@@ -137,6 +142,8 @@ impl Run {
             pinned: Vec::new(),
             checkpoint: BTreeMap::new(),
             checkpointed: None,
+            has_results: false,
+            attached: None,
             clock: Clock::default(),
             frost: Frost::new(rng.clone().random()),
             rng,
@@ -186,17 +193,24 @@ impl Run {
                 .map_or(0, |(since, ..)| since);
             sample::check(&mut self.cell);
             let mut earlier = std::mem::take(&mut self.checkpoint);
-            for mut page in self.cell.snapshot() {
+            let results = self.cell.snapshot_results();
+            // A checkpoint without results is no base for one with them.
+            let since = since * u64::from(self.has_results == results.is_some());
+            self.has_results = results.is_some();
+            for mut page in [self.cell.snapshot(), results.unwrap_or_default()].concat() {
                 assert!(page.changed_at() <= version);
                 if version.is_multiple_of(2) {
                     page.detach();
                 }
                 let name = (page.alias(), page.number());
-                let saved = match page.changed_at() > since {
+                let saved = match page.changed_at() > since || since == 0 {
                     true => Some(page),
                     false => earlier.remove(&name),
                 };
                 self.checkpoint.extend(saved.map(|page| (name, page)));
+            }
+            if self.has_results && self.attached.is_some() && self.rng.random() {
+                self.go_on_attached(version);
             }
         }
         self.answers.insert(version, answer);
@@ -243,6 +257,7 @@ impl Run {
             return;
         };
         let mut pages: Vec<_> = self.checkpoint.values().collect();
+        pages.retain(|page| page.alias() < self.view.aliases.len());
         pages.shuffle(&mut self.rng);
         let mut restored = Cell::with_policy(Arc::clone(self.cell.program()), self.policy);
         for page in pages {

@@ -264,3 +264,26 @@ fn the_maximum_of_a_hot_key_falls_one_record_at_a_time() {
         assert_eq!(entry.states, [State::Max(Value::Int(-oldest))]);
     }
 }
+
+#[test]
+fn a_step_takes_frozen_results_away_in_little_memory_and_drops_their_segments() {
+    const ROWS: i64 = 100_000;
+    let select = "SELECT x.a, COUNT(*) FROM s0 x, s1 y WHERE x.a = y.a AND x.b = y.b GROUP BY 1";
+    let mut cell = cell_with_range(select, 10, 30);
+    insert(&mut cell, 0..ROWS, |n| [n, n, 5]);
+    let all_hot = cell.state_bytes();
+    cell.use_shelf(Arc::new(skewproof_join::MemoryShelf));
+    cell.begin_freezing(1.0);
+    cell.freeze(usize::MAX);
+    for version in 0..50 {
+        cell.seal(version);
+        cell.retain(version, &[]);
+    }
+    cell.expire(100 * SECOND);
+    assert!(cell.state_bytes() * 4 < all_hot);
+    cell.seal(50);
+    let entries = |version| cell.at(version).map(|it| read_all(it).entries.len());
+    assert_eq!([49, 50].map(entries), [Some(ROWS as usize), Some(0)]);
+    cell.retain(50, &[]);
+    assert_eq!(cell.frozen_size().segments, 0);
+}

@@ -86,6 +86,11 @@ impl Observer for Pass<'_> {
 }
 
 impl Search {
+    /// Forgets its cell.
+    pub fn restart(&mut self) {
+        *self = Self::new(self.ranking, self.threshold);
+    }
+
     pub fn new(ranking: Ranking, threshold: f64) -> Self {
         let mut filter = ChangeFilter::default();
         filter.rankings.push(ranking);
@@ -136,7 +141,8 @@ impl Search {
                 let mut ids = reading.ids_below(u32::MAX, usize::MAX);
                 while !ids.is_empty() {
                     let block = reading.block_at(ids.start);
-                    if block.is_none_or(|(_, it)| pass.scorer.block_bound(it, 1.0) >= threshold) {
+                    if block.is_none_or(|(_, it)| pass.scorer.block_bound(it, 0, 1.0) >= threshold)
+                    {
                         self.filter.observe_ids(reading, ids.clone(), pass);
                     }
                     ids = reading.ids_below(ids.start, usize::MAX);

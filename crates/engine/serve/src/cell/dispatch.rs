@@ -6,20 +6,25 @@ use skewproof_query::{Row, Value};
 use crate::cell::directory::Directory;
 use crate::cell::followed::Followed;
 use crate::cell::local::{GroupHandle, HashedRows, Local};
-use crate::cell::watch::Watch;
+use crate::cell::watch::{Watch, listing};
 use crate::protocol::WatchId;
 use crate::protocol::key_hash::{hash_columns, hash_fingerprints, hash_key};
-use crate::ranking::{Observer, Ranking, Reminders, Scales};
+use crate::ranking::{Observer, Ranking, Reminders, Scales, Want};
 
 /// The observer of a pass, for the watches in some directories.
 pub(crate) struct Pass<'a> {
     local: Local<'a>,
     audience: Audience<'a>,
     followed: &'a mut Followed,
+    /// How many rows have been prefiltered. One whose sides were probed counts twice.
+    pub prefiltered: usize,
     /// How many entries have been seen.
     pub seen: usize,
     /// How many items have been added to reports.
     pub reported: usize,
+    /// Whether every watch [lists everything](listing), and whether the rows are the keys.
+    is_listing: bool,
+    shows_keys: bool,
     key: Row,
     // Columns that are used again for each stride.
     fingerprints: Vec<Vec<u64>>,
@@ -68,14 +73,20 @@ impl<'a> Pass<'a> {
         followed: &'a mut Followed,
         dirty: &'a mut Vec<WatchId>,
     ) -> Self {
+        let mut watches = directories.iter().flat_map(Directory::iter).peekable();
+        let is_listing = watches.peek().is_some() && watches.all(|it| it.lists_everything(local));
+        drop(watches);
         Self {
             local,
+            is_listing,
+            shows_keys: is_listing && listing::shows_keys(local.view),
             audience: Audience {
                 directories,
                 dirty,
                 positions: Vec::new(),
             },
             followed,
+            prefiltered: 0,
             seen: 0,
             reported: 0,
             key: vec![Value::Null; local.view.group_keys],
@@ -96,6 +107,10 @@ impl<'a> Pass<'a> {
 
 impl Observer for Pass<'_> {
     fn prefilter(&mut self, roots: &RootRows<'_>, scales: &Scales, wanted: &mut [bool]) {
+        self.prefiltered += wanted.len();
+        if self.is_listing {
+            return wanted.fill(true);
+        }
         for (key, column) in self.fingerprints.iter_mut().enumerate() {
             roots.fingerprints(key, column);
         }
@@ -136,7 +151,24 @@ impl Observer for Pass<'_> {
     }
 
     fn observe(&mut self, entry: Entry<'_>) -> Reminders {
+        self.observe_again(entry, 0)
+    }
+
+    fn observe_again(&mut self, entry: Entry<'_>, same: u64) -> Reminders {
         self.seen += 1;
+        if self.is_listing {
+            let list = |watch: &mut Watch| {
+                watch.list(
+                    (self.local, self.shows_keys),
+                    entry,
+                    &mut self.key,
+                    self.followed,
+                );
+                self.reported += 1;
+            };
+            self.audience.visit(|_| 0, list);
+            return Reminders::NONE;
+        }
         self.read_key(entry);
         let seed = &self.local.view.seed;
         let fingerprint = |key: usize| self.key[key].fingerprint(seed);
@@ -148,7 +180,13 @@ impl Observer for Pass<'_> {
         let mut reminders = Reminders::NONE;
         self.audience.visit(fingerprint, |watch| {
             let reported = watch.reported();
-            let wanted = watch.observe(&self.local, entry, &self.key, &handle, self.followed);
+            let wanted = watch.observe(
+                &self.local,
+                (entry, same),
+                &self.key,
+                &handle,
+                self.followed,
+            );
             reminders = reminders.and(wanted);
             self.reported += watch.reported() - reported;
         });
@@ -167,6 +205,9 @@ impl Observer for Pass<'_> {
     }
 
     fn forget_id(&mut self, roots: &RootRows<'_>, position: usize) {
+        if self.is_listing {
+            return;
+        }
         let fingerprint = |key: usize| self.fingerprints[key][position];
         (self.audience).visit(fingerprint, |watch| watch.forget_id(roots.ids[position]));
     }
@@ -179,6 +220,16 @@ impl Observer for Pass<'_> {
     fn least_wanted(&self, ranking: Ranking) -> f64 {
         let watches = self.audience.directories.iter().flat_map(Directory::iter);
         (watches.filter_map(|watch| watch.least_wanted(ranking))).fold(f64::INFINITY, f64::min)
+    }
+
+    fn wants(&self, most: usize) -> Vec<Want> {
+        let watches = self.audience.directories.iter().flat_map(Directory::iter);
+        let sought = watches.flat_map(|watch| watch.wants_of_new(self.local));
+        let wants = Vec::from_iter(sought.chain(self.followed.wants()).take(most + 1));
+        match wants.len() > most {
+            true => vec![Want::default()],
+            false => wants,
+        }
     }
 }
 

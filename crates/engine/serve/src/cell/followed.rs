@@ -15,12 +15,15 @@ use crate::Key;
 use crate::cell::bloom::BloomFilter;
 use crate::protocol::WatchId;
 use crate::protocol::key_hash::hash_key;
+use crate::ranking::Want;
 use crate::ranking::tally::Margin;
 
 struct Group {
     hash: u64,
     watch: WatchId,
     kind: Kind,
+    /// A spanning group's key, if the cell may freeze rows. Those are found by keys, and not by hashes.
+    key: Option<Key>,
 }
 
 enum Kind {
@@ -39,6 +42,13 @@ impl Group {
         matches!(&self.kind, Kind::Whole(held) if **held == *key)
     }
 
+    fn key(&self) -> Option<&Key> {
+        match &self.kind {
+            Kind::Whole(key) => Some(key),
+            _ => self.key.as_ref(),
+        }
+    }
+
     fn margin(&self) -> Option<Margin> {
         match self.kind {
             Kind::Margined(margin) => Some(margin),
@@ -51,6 +61,8 @@ impl Group {
 pub(crate) struct Followed {
     groups: HashTable<Group>,
     bloom: BloomFilter,
+    /// Whether two spanning groups have shared a hash, so that the wrong one's key may have been removed.
+    has_collided: bool,
 }
 
 impl Followed {
@@ -85,7 +97,7 @@ impl Followed {
 
     pub fn add_whole(&mut self, watch: WatchId, key: &[Value], seed: &Seed) {
         if !self.has_whole(watch, key, seed) {
-            self.add(watch, hash_key(key, seed), Kind::Whole(key.into()));
+            self.add(watch, hash_key(key, seed), Kind::Whole(key.into()), None);
         }
     }
 
@@ -95,8 +107,32 @@ impl Followed {
     }
 
     /// Groups that share a hash each get an entry.
-    pub fn add_spanning(&mut self, watch: WatchId, hash: u64, margin: Option<Margin>) {
-        self.add(watch, hash, margin.map_or(Kind::Spanning, Kind::Margined));
+    pub fn add_spanning(
+        &mut self,
+        watch: WatchId,
+        (hash, key): (u64, Option<Key>),
+        margin: Option<Margin>,
+    ) {
+        let is_other = |held: &Group| held.is_of(watch, hash) && held.key() != key.as_ref();
+        self.has_collided |= key.is_some() && self.groups.find(hash, is_other).is_some();
+        self.add(
+            watch,
+            hash,
+            margin.map_or(Kind::Spanning, Kind::Margined),
+            key,
+        );
+    }
+
+    /// One for each group. It is for every entry if the group's key is not known.
+    pub fn wants(&self) -> impl Iterator<Item = Want> {
+        self.groups.iter().map(|group| {
+            let key = group.key().filter(|_| !self.has_collided);
+            let values = key.into_iter().flat_map(|key| key.iter().cloned());
+            Want {
+                fixed: values.enumerate().collect(),
+                least: None,
+            }
+        })
     }
 
     pub fn remove_spanning(&mut self, watch: WatchId, hash: u64) {
@@ -110,8 +146,13 @@ impl Followed {
         }
     }
 
-    fn add(&mut self, watch: WatchId, hash: u64, kind: Kind) {
-        let group = Group { hash, watch, kind };
+    fn add(&mut self, watch: WatchId, hash: u64, kind: Kind, key: Option<Key>) {
+        let group = Group {
+            hash,
+            watch,
+            kind,
+            key,
+        };
         self.groups.insert_unique(hash, group, |held| held.hash);
         self.bloom
             .add(hash, self.groups.iter().map(|held| held.hash));

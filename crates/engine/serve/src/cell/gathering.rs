@@ -110,8 +110,10 @@ fn add_entries(
     ids: &[u32],
     shares: &mut Map<Key, Share>,
 ) {
+    let mut keys = Vec::new();
     local.reading.entries(ids, |entry| {
-        let keys = entry.key();
+        keys.clear();
+        keys.extend((0..local.view.keys.len()).map(|key| entry.key_value(key)));
         if let Some(share) = shares.get_mut(&keys[..local.view.group_keys]) {
             share.add(counting, entry.id(), &keys, &entry.partial());
         }

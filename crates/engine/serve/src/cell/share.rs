@@ -36,8 +36,39 @@ pub(crate) struct Share {
     /// Up to date after [`Share::settle`].
     pub group: Group,
     /// The counted values, if several entries can have the same one. That takes two DISTINCT arguments.
-    counted: Vec<Multiset>,
+    counted: Option<Counted>,
     keeping: Option<Box<Keeping>>,
+}
+
+/// How many entries have each value of each DISTINCT argument.
+#[derive(Default)]
+struct Counted {
+    /// These are the usual values, and take a third of the room of the others.
+    integers: crate::Map<(usize, i64), u32>,
+    others: crate::Map<(usize, Value), u32>,
+}
+
+impl Counted {
+    /// Adds 1 or -1 to a value's entries. Returns whether the value has come or gone.
+    fn change(&mut self, argument: usize, value: &Value, by: i32) -> bool {
+        fn change<K: Eq + std::hash::Hash>(all: &mut crate::Map<K, u32>, key: K, by: i32) -> bool {
+            let mut held = match all.entry(key) {
+                hashbrown::hash_map::Entry::Occupied(held) => held,
+                vacant => vacant.insert(0),
+            };
+            let before = *held.get();
+            *held.get_mut() = before.saturating_add_signed(by);
+            if *held.get() == 0 {
+                held.remove();
+                return before > 0;
+            }
+            before == 0
+        }
+        match value {
+            Value::Int(int) => change(&mut self.integers, (argument, *int), by),
+            _ => change(&mut self.others, (argument, value.clone()), by),
+        }
+    }
 }
 
 /// What it takes to remove an entry from a share.
@@ -150,14 +181,14 @@ impl Share {
             id: NO_ID,
             entries: 0,
             group,
-            counted: vec![Multiset::new(); if arguments > 1 { arguments } else { 0 }],
+            counted: (arguments > 1).then(Counted::default),
             keeping: may_be_kept.then(|| Box::new(keeping())),
         }
     }
 
     /// About the memory that it takes, beyond what every share does.
     pub fn bytes(&self) -> usize {
-        let counted = self.counted.iter().map(Multiset::len).sum::<usize>();
+        let counted = (self.counted.as_ref()).map_or(0, |it| it.integers.len() + it.others.len());
         let (items, ids) = self.keeping.as_ref().map_or((0, 0), |keeping| {
             (keeping.partial.items(), keeping.ids.len())
         });
@@ -178,9 +209,8 @@ impl Share {
             if !is_counted {
                 add_value(&mut self.group.distinct[index], value, partial.weight());
                 self.note_change(index, value);
-            } else if let Some(values) = self.counted.get_mut(index) {
-                add_value(values, value, 1);
-                self.group.counted[index] = values.len() as u64;
+            } else if let Some(counted) = &mut self.counted {
+                self.group.counted[index] += u64::from(counted.change(index, value, 1));
             } else {
                 self.group.counted[index] += 1;
             }
@@ -198,9 +228,8 @@ impl Share {
             if !is_counted {
                 remove_value(&mut self.group.distinct[index], value, partial.weight());
                 self.note_change(index, value);
-            } else if let Some(values) = self.counted.get_mut(index) {
-                remove_value(values, value, 1);
-                self.group.counted[index] = values.len() as u64;
+            } else if let Some(counted) = &mut self.counted {
+                self.group.counted[index] -= u64::from(counted.change(index, value, -1));
             } else {
                 self.group.counted[index] -= 1;
             }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use skewproof_query::{Row, Selection, SqlError};
 
 use crate::gateway::alert::Family;
-use crate::gateway::changes::Changes;
+use crate::gateway::changes::{Changes, News};
 use crate::gateway::quiet::{Clock, Quiet};
 use crate::gateway::subscribers::{Subscriber, Subscribers};
 use crate::ranking::rank::Place;
@@ -122,7 +122,7 @@ impl Audience {
     pub fn publish(
         &mut self,
         version: u64,
-        changes: Changes,
+        changes: News,
         rows: Option<Changes>,
         clock: &Arc<Clock>,
     ) {
@@ -132,6 +132,11 @@ impl Audience {
             .is_some();
         let quiet =
             (self.quiet).get_or_insert_with(|| Arc::new(Quiet::new(clock.clone(), version)));
+        if self.alert.is_none() {
+            self.own.publish(version, changes, rows, Some(quiet));
+            return quiet.resume(version);
+        }
+        let changes = changes.into_rows();
         if let Some((family, _)) = self.alert.as_ref().filter(|_| !self.riders.is_empty()) {
             let changes = Placed::new(family, &changes);
             let rows = rows.as_ref().map(|rows| Placed::new(family, rows));
@@ -139,7 +144,7 @@ impl Audience {
                 let rows = rows.as_ref().filter(|_| riders.awaits_rows(version));
                 riders.publish(
                     version,
-                    changes.within(bound),
+                    News::Rows(changes.within(bound)),
                     rows.map(|it| it.within(bound)),
                     Some(quiet),
                 );
@@ -159,7 +164,12 @@ impl Audience {
             });
         }
         let shown = |rows| shown(rows, self.alert.is_some());
-        (self.own).publish(version, shown(changes), rows.map(shown), Some(quiet));
+        (self.own).publish(
+            version,
+            News::Rows(shown(changes)),
+            rows.map(shown),
+            Some(quiet),
+        );
         quiet.resume(version);
     }
 

@@ -3,16 +3,34 @@
 //! No row has more copies at any version than an `i64` holds, which `held::check_copies` ensures. So a
 //! sum of changes is exact, even if it wraps on the way.
 
-use std::hash::BuildHasher;
+use std::hash::{BuildHasher, Hash};
 
 use hashbrown::{Equivalent, HashTable};
 use skewproof_hash::Mixer;
 use skewproof_query::{ExactRow, Row, Value};
 
+use crate::protocol::packed_rows::PackedRow;
 use crate::{Map, values_bytes};
 
 /// Rows with the copies of each to add. A row may come many times.
 pub(crate) type Changes = Vec<(Row, i64)>;
+
+/// The changes of one version. Many packed rows stay so until each is written out, since as values
+/// they would take several times the memory.
+#[derive(Debug)]
+pub(crate) enum News {
+    Rows(Changes),
+    Packed(Vec<PackedRow>),
+}
+
+impl News {
+    pub fn into_rows(self) -> Changes {
+        match self {
+            Self::Rows(rows) => rows,
+            Self::Packed(rows) => rows.iter().map(PackedRow::unpacked).collect(),
+        }
+    }
+}
 
 /// A longer list is added up by hashing, and left in no particular order.
 const MAX_SORTED: usize = 128;
@@ -29,28 +47,54 @@ pub(crate) fn net<R: AsRef<[Value]>>(mut changes: Vec<(R, i64)>) -> Vec<(R, i64)
             is_same
         });
     } else {
-        add_to_firsts(&mut changes);
+        for (first, later) in repeats(changes.len(), |at| ExactRow(changes[at].0.as_ref())) {
+            let copies = std::mem::take(&mut changes[later].1);
+            changes[first].1 = changes[first].1.wrapping_add(copies);
+        }
     }
     changes.retain(|(_, copies)| *copies != 0);
     changes.sort_by_key(|(_, copies)| *copies > 0);
     changes
 }
 
-/// Moves the copies of each row to the first change that has it.
-fn add_to_firsts<R: AsRef<[Value]>>(changes: &mut [(R, i64)]) {
+/// The same for packed rows.
+pub(crate) fn net_packed(mut changes: Vec<PackedRow>) -> Vec<PackedRow> {
+    for (first, later) in repeats(changes.len(), |at| changes[at].row()) {
+        let copies = std::mem::take(&mut changes[later].head.copies);
+        changes[first].head.copies = changes[first].head.copies.wrapping_add(copies);
+    }
+    changes.retain(|it| it.head.copies != 0);
+    changes.sort_unstable_by_key(|it| it.head.copies > 0);
+    changes.shrink_to(2 * changes.len());
+    changes
+}
+
+/// Of `count` rows, each that equals an earlier one, after the first of those.
+fn repeats<R: Hash + Eq>(count: usize, row: impl Fn(usize) -> R) -> Vec<(usize, usize)> {
     let mixer = Mixer::default();
-    let hashes = Vec::from_iter(changes.iter().map(|it| mixer.hash_one(ExactRow(&it.0))));
-    let mut firsts = HashTable::<usize>::with_capacity(changes.len());
+    let hashes = Vec::from_iter((0..count).map(|at| mixer.hash_one(row(at))));
+    let (mut firsts, mut repeats) = (HashTable::<usize>::with_capacity(count), Vec::new());
     for (at, &hash) in hashes.iter().enumerate() {
-        let is_same = |&first: &usize| {
-            hashes[first] == hash && ExactRow(&changes[first].0) == ExactRow(&changes[at].0)
-        };
+        warm(&firsts, &hashes, at);
+        let is_same = |&first: &usize| hashes[first] == hash && row(first) == row(at);
         let first = *firsts
             .entry(hash, is_same, |it| hashes[*it])
             .or_insert(at)
             .get();
-        let copies = std::mem::take(&mut changes[at].1);
-        changes[first].1 = changes[first].1.wrapping_add(copies);
+        repeats.extend((first != at).then_some((first, at)));
+    }
+    repeats
+}
+
+/// For a loop that looks up each of `hashes`, and has come to `at`. Now and then this touches the places
+/// of the next few, so that the waits for memory overlap.
+#[inline]
+pub(super) fn warm<T>(table: &HashTable<T>, hashes: &[u64], at: usize) {
+    const AHEAD: usize = 32;
+    if at.is_multiple_of(AHEAD) {
+        for &hash in hashes[at..].iter().take(AHEAD) {
+            std::hint::black_box(table.find(hash, |_| true));
+        }
     }
 }
 
@@ -107,8 +151,13 @@ impl Bag {
         changes
     }
 
+    pub fn iter(&self) -> impl Iterator<Item = (&Row, i64)> {
+        self.copies.iter().map(|(row, copies)| (&row.0, *copies))
+    }
+
     pub fn rows(&self) -> Changes {
-        let rows = self.copies.iter();
-        rows.map(|(row, copies)| (row.0.clone(), *copies)).collect()
+        self.iter()
+            .map(|(row, copies)| (row.clone(), copies))
+            .collect()
     }
 }

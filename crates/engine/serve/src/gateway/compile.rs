@@ -1,6 +1,8 @@
 //! Works out how much of a selection the cells can decide by themselves.
 
-use skewproof_query::{Comparison, Expr, Function, Operator, Selection, SortKey, Type, View};
+use skewproof_query::{
+    Comparison, Expr, Function, Operator, Selection, Shape, SortKey, Type, View,
+};
 
 use crate::gateway::limit::has_limit_or_offset;
 use crate::gateway::slices::Slices;
@@ -148,6 +150,23 @@ pub(super) fn fixed_keys(selection: &Selection) -> Fixed {
     });
     let mut seen = std::collections::BTreeSet::new();
     equalities.filter(|(key, _)| seen.insert(*key)).collect()
+}
+
+/// See [`Search::extremes_read`]. An output that can fail counts as read, since its error would be.
+pub(super) fn extremes_read(selection: &Selection) -> u64 {
+    let view = &*selection.view;
+    let is_plain = view.shape == Shape::Grouped && view.keys.len() == view.group_keys;
+    let order = selection.order.iter().map(|key| &key.expr);
+    let asked = (selection.filter.iter().chain(order)).chain(&selection.outputs);
+    let shown = asked.flat_map(Expr::columns).map(|at| &view.outputs[at]);
+    let failing = view.outputs.iter().filter(|it| it.can_fail());
+    let read = (shown.chain(failing).chain(&view.having)).flat_map(Expr::columns);
+    let mut indexes = read.filter_map(|column| column.checked_sub(view.group_keys));
+    let bits = indexes.try_fold(0, |bits, index| match view.aggregates[index].function {
+        Function::Min | Function::Max => Some(bits | 1_u64.checked_shl(index as u32)?),
+        _ => None,
+    });
+    bits.filter(|_| is_plain).unwrap_or(0)
 }
 
 /// Whether the view's own expressions take little time on any group.

@@ -20,13 +20,18 @@ use crate::{Cells, ReadError, RowPage};
 /// How many spanning groups make one page.
 const GROUPS_IN_A_PAGE: usize = 4 << 10;
 
-/// Whether a selection may have very many rows, and can be read as an [`Export`]. A threshold on an
-/// aggregate is left to [`select`](crate::select), for which cells pass over most rows quickly.
+/// Whether a selection may have very many rows, and can be read as an [`Export`].
 pub fn is_export(selection: &Selection) -> bool {
     selection.order.is_empty()
         && !has_limit_or_offset(selection)
         && Aggregation::is_possible_over(&selection.view)
-        && matches!(compile(selection).0, it if it.keys.has_every_group() && it.parts == Parts::Streamed)
+        && compile(selection).0.keys.has_every_group()
+}
+
+/// Whether such a selection has a threshold on an aggregate. With [`select`](crate::select), cells then
+/// pass over most rows quickly, whereas an [`Export`] finishes every group.
+pub fn has_threshold(selection: &Selection) -> bool {
+    compile(selection).0.parts != Parts::Streamed
 }
 
 /// See the [module's documentation](self).
@@ -47,6 +52,8 @@ impl<'a, C: Cells> Export<'a, C> {
         let bucketing = Arc::new(Bucketing {
             search: Search {
                 on_error,
+                lead: Vec::new(),
+                parts: Parts::Streamed,
                 ..compile(selection).0
             },
             keys: Vec::new(),

@@ -4,10 +4,10 @@ use skewproof_aggregate::{Count, Group, add_value, remove_value};
 use skewproof_hypercube::CellIndex;
 use skewproof_query::{ExactRow, Row, Shape, SqlError, Value, View};
 
-use crate::gateway::changes::{Changes, net};
+use crate::gateway::changes::{Changes, News, net, net_packed};
 use crate::gateway::packed::Packed;
 use crate::gateway::warming::BATCH;
-use crate::protocol::packed_rows::{PackedRows, unpack};
+use crate::protocol::packed_rows::{PackedRow, PackedRows};
 use crate::protocol::search::{Found, Outcome, Parts, Search};
 use crate::ranking::rank::{Rank, is_within};
 use crate::{Key, Map, values_bytes};
@@ -20,6 +20,9 @@ const GROUP_BYTES: usize = 192;
 const LISTED_BYTES: usize = 128;
 /// With assertions on, a count of memory up to this is checked.
 const CHECKED_BYTES: usize = 8 << 10;
+
+/// Fewer changes than this are published as values.
+const MIN_PACKED_NEWS: usize = 16;
 
 /// Where a held group lies.
 #[derive(Debug)]
@@ -89,6 +92,8 @@ pub(crate) struct Held {
     bytes: usize,
     /// How the rows have changed since they were last published, if a subscription needs to know.
     pub changes: Option<Changes>,
+    /// More such changes.
+    packed_changes: Vec<PackedRow>,
     /// The sum of the copies in all the changes so far.
     copies: i128,
 }
@@ -109,36 +114,39 @@ impl Held {
         self.groups.len() + self.packed.len()
     }
 
-    pub fn set_packed(&mut self, cell: CellIndex, news: &PackedRows) {
+    pub fn set_packed(&mut self, cell: CellIndex, news: &PackedRows, shape: Shape) {
+        self.packed.is_by_cell = shape == Shape::Bag;
         if news.len() > 0 {
             let mut packed = std::mem::take(&mut self.packed);
-            packed.update(cell, news, |row, sign| self.count_packed(row, sign));
+            packed.update(cell, news, |row| self.count_packed(row));
             self.packed = packed;
         }
     }
 
-    pub fn has_packed_from(&self, is_meant: impl Fn(CellIndex) -> bool) -> bool {
-        self.packed.cells().any(is_meant)
-    }
-
-    /// Forgets the packed rows that came from some cells.
-    pub fn forget_packed(&mut self, is_gone: impl Fn(CellIndex) -> bool) {
+    /// Forgets some packed rows, by their cells and their packed keys.
+    pub fn forget_packed(&mut self, is_gone: impl FnMut(CellIndex, &[u8]) -> bool) {
         let mut packed = std::mem::take(&mut self.packed);
-        packed.forget(is_gone, |row, sign| self.count_packed(row, sign));
+        packed.forget(is_gone, |row| self.count_packed(row));
         self.packed = packed;
     }
 
-    fn count_packed(&mut self, row: &[u8], sign: i64) {
-        let Some(changes) = &mut self.changes else {
-            return;
-        };
-        match unpack(row) {
-            Some((values, copies)) => {
-                self.copies += i128::from(copies * sign);
-                changes.push((values, copies * sign));
-            }
-            None => self.fail(malformed()),
+    fn count_packed(&mut self, change: PackedRow) {
+        if self.changes.is_some() {
+            self.copies += i128::from(change.head.copies);
+            self.packed_changes.push(change);
         }
+    }
+
+    /// How the rows have changed since the last call.
+    pub fn take_news(&mut self) -> News {
+        let mut rows = self.changes.replace(Changes::new()).unwrap_or_default();
+        let mut packed = std::mem::take(&mut self.packed_changes);
+        if packed.len() >= MIN_PACKED_NEWS.max(rows.len()) {
+            packed.extend(rows.iter().map(|it| PackedRow::new(&it.0, it.1)));
+            return News::Packed(packed);
+        }
+        rows.extend(packed.iter().map(PackedRow::unpacked));
+        News::Rows(rows)
     }
 
     fn measure(&self) -> usize {
@@ -175,12 +183,13 @@ impl Held {
 
     /// Forgets every group, but not how the rows have changed.
     pub fn clear(&mut self) {
-        self.forget_packed(|_| true);
+        self.forget_packed(|_, _| true);
         for group in std::mem::take(&mut self.groups).into_values() {
             self.count(group.row, -1);
         }
         *self = Self {
             changes: self.changes.take().map(net),
+            packed_changes: net_packed(std::mem::take(&mut self.packed_changes)),
             hidden_columns: self.hidden_columns,
             ..Self::default()
         };
@@ -393,11 +402,8 @@ impl Held {
 
     fn each_row(&self) -> impl Iterator<Item = Result<(Row, i64), SqlError>> {
         let rows = self.groups.values().filter_map(|group| group.row.as_ref());
-        (rows.map(|row| Ok((row.values.clone(), narrow(row.copies)?)))).chain(
-            self.packed
-                .rows()
-                .map(|row| unpack(row).ok_or_else(malformed)),
-        )
+        (rows.map(|row| Ok((row.values.clone(), narrow(row.copies)?))))
+            .chain(self.packed.rows().map(|row| Ok(row.unpacked())))
     }
 
     /// Every row that it holds, with its copies.
@@ -416,7 +422,8 @@ impl Held {
     pub fn published_rows(&self) -> Changes {
         let rows = self.each_row().flatten();
         let undone = (self.changes.iter().flatten()).map(|(row, copies)| (row.clone(), -copies));
-        net(rows.chain(undone).collect())
+        let packed = (self.packed_changes.iter()).map(|it| it.clone().negated().unpacked());
+        net(rows.chain(undone).chain(packed).collect())
     }
 
     /// The rows that are within the threshold, in order.
@@ -475,10 +482,6 @@ pub(crate) fn check_copies<'a>(
         narrow(*sum)?;
     }
     Ok(())
-}
-
-fn malformed() -> SqlError {
-    SqlError::internal("a cell sent a malformed row")
 }
 
 /// A bag's count as a subscriber gets it.

@@ -188,7 +188,7 @@ impl Inbox {
             SharedUpdate::new(newest, Step::sum(steps))
         };
         if let Some((backlogs, _)) = &self.counted {
-            backlogs.note_update(update.bytes());
+            backlogs.note_update(update.step.own_bytes());
         }
         Ok(Some(update))
     }

@@ -30,13 +30,13 @@ impl Missed {
 
     /// Makes one sum at most, since only a sum that is kept can be found by other readers.
     pub fn add(&mut self, mut steps: Vec<Arc<Step>>) {
-        let mut rows: usize = steps.iter().map(|step| step.changes().len()).sum();
-        while let Some(older) = (self.sums).pop_if(|it| it.changes().len() <= TIER_RATIO * rows) {
-            rows += older.changes().len();
+        let mut rows: usize = steps.iter().map(|step| step.len()).sum();
+        while let Some(older) = (self.sums).pop_if(|it| it.len() <= TIER_RATIO * rows) {
+            rows += older.len();
             steps.insert(0, older);
         }
         let sum = Step::sum(steps);
-        if !sum.changes().is_empty() {
+        if sum.len() > 0 {
             self.sums.push(sum);
         }
     }

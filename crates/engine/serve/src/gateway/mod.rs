@@ -50,7 +50,7 @@ pub use aggregate::aggregate;
 pub use backlogs::Backlogs;
 pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
 pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
-pub use export::{Export, is_export};
+pub use export::{Export, has_threshold, is_export};
 pub use fair_pool::{Account, Claim, FairPool};
 pub use lane::{Lane, Leaver, Presence};
 pub use recording::Recording;

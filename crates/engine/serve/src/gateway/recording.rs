@@ -80,17 +80,18 @@ impl Recording {
         Some(unread.newest()).filter(|it| *it > 0 && unread.end.is_none())
     }
 
-    /// Waits for `version` or a later one, unless it has none yet or ends, and returns the newest.
+    /// Waits for `version` or a later one, unless it ends, and returns the newest.
     pub async fn reach(&self, version: u64) -> Option<u64> {
-        if self.newest()? < version {
-            let has_reached = |it: &Unread| it.end.is_some() || it.newest() >= version;
-            self.0.until(has_reached).await;
+        if let reached @ Some(_) = self.newest().filter(|it| *it >= version) {
+            return reached;
         }
+        let has_reached = |it: &Unread| it.end.is_some() || it.newest() >= version;
+        self.0.until(has_reached).await;
         self.newest()
     }
 
-    /// The rows at `version` with their copies, unless that was skipped or has been forgotten.
-    pub fn rows_at(&self, version: u64) -> Option<Vec<(Row, i64)>> {
+    /// Shows each row at `version` with its copies, unless that was skipped or has been forgotten.
+    pub fn visit_at(&self, version: u64, mut visit: impl FnMut(&[Value], i64)) -> Option<()> {
         let unread = lock(&self.0.unread);
         let history = (unread.history.as_ref()).filter(|it| (1..=version).contains(&it.oldest))?;
         let was_quiet = |(quiet, from): &(Arc<super::quiet::Quiet>, u64)| {
@@ -99,17 +100,21 @@ impl Recording {
         let is_known = version == history.oldest
             || unread.quiet.as_ref().is_some_and(was_quiet)
             || history.updates.iter().any(|it| it.version() == version);
-        let mut rows = is_known.then(|| history.rows.rows())?;
-        let (newest_rows, updates) = (rows.len(), history.updates.iter().rev());
-        let later = updates
-            .take_while(|it| it.version() > version)
-            .flat_map(|it| it.changes());
-        rows.extend(later.map(|(row, copies)| (row.clone(), -copies)));
-        Some(if rows.len() > newest_rows {
-            net(rows)
+        let later = (history.updates.iter().rev()).take_while(|it| it.version() > version);
+        let mut later = is_known.then(|| later.flat_map(|it| it.changes()).peekable())?;
+        if later.peek().is_none() {
+            history
+                .rows
+                .iter()
+                .for_each(|(row, copies)| visit(row, copies));
         } else {
-            rows
-        })
+            let mut rows = history.rows.rows();
+            rows.extend(later.map(|(row, copies)| (row.clone(), -copies)));
+            net(rows)
+                .iter()
+                .for_each(|(row, copies)| visit(row, *copies));
+        }
+        Some(())
     }
 
     /// Whether it has failed, or outgrown [`Recording::MAX_BYTES`], or been ended.

@@ -11,7 +11,7 @@ use skewproof_hypercube::CellIndex;
 use skewproof_query::{Selection, SqlError};
 
 use crate::gateway::audience::Audience;
-use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::changes::{Bag, Changes, News};
 use crate::gateway::fair_pool::{Account, Claim};
 use crate::gateway::lane::Cost;
 use crate::gateway::limit::has_limit_or_offset;
@@ -126,6 +126,11 @@ impl SharedSelection {
     /// Notes that it is about to be opened again in another lane, so that its predecessor goes on.
     pub fn unsettle(&self) {
         (self.predecessor.iter()).for_each(|has_settled| has_settled.store(false, Relaxed));
+    }
+
+    /// Whether it is a successor that has yet to settle.
+    pub fn is_unready_successor(&self) -> bool {
+        is_shared(&self.predecessor) && !self.tracker.has_settled
     }
 
     /// Whether its subscribers should move to its successor now.
@@ -260,15 +265,15 @@ impl SharedSelection {
                 true => self.published.replace(&self.tracker.rows()?),
                 false => Changes::new(),
             };
-            (needs_rows.then(|| self.published.rows()), changes)
+            (
+                needs_rows.then(|| self.published.rows()),
+                News::Rows(changes),
+            )
         } else {
             // Every held row is in the result, so their changes are its changes.
             let held = &mut self.tracker.held;
             let rows = needs_rows.then(|| held.all_rows()).transpose()?;
-            (
-                rows,
-                held.changes.replace(Changes::new()).unwrap_or_default(),
-            )
+            (rows, held.take_news())
         };
         self.has_news = false;
         self.audience.publish(version, changes, rows, clock);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use skewproof_query::{Row, Selection, SqlError};
 
 use crate::gateway::backlogs::Backlogs;
-use crate::gateway::changes::{Bag, Changes};
+use crate::gateway::changes::{Bag, Changes, News};
 use crate::gateway::fair_pool::Account;
 use crate::gateway::inbox::{Inbox, lock};
 use crate::gateway::quiet::Quiet;
@@ -183,12 +183,12 @@ impl Subscribers {
     pub fn publish(
         &mut self,
         version: u64,
-        changes: Changes,
+        changes: News,
         rows: Option<Changes>,
         quiet: Option<&Arc<Quiet>>,
     ) {
         self.drop_departed();
-        let changes = SharedUpdate::new(version, Step::new(changes));
+        let changes = SharedUpdate::new(version, Step::of(changes));
         let rows = rows.map(|rows| SharedUpdate::new(version, Step::new(rows)));
         for reader in &mut self.readers {
             let update = match &rows {
@@ -229,7 +229,8 @@ impl Publisher {
             .subscribers
             .awaits_rows(version)
             .then(|| self.rows.rows());
-        self.subscribers.publish(version, changes, rows, None);
+        self.subscribers
+            .publish(version, News::Rows(changes), rows, None);
     }
 
     /// Whether nobody is subscribed.

@@ -163,7 +163,11 @@ pub struct Response {
 
 impl Response {
     pub(crate) fn new(outcome: Result<Answer, Refusal>) -> Self {
-        let encode = |answer| postcard::to_stdvec(&answer).expect("its lengths are all known");
+        let encode = |answer: Answer| {
+            let packed = answer.reports.iter().map(|it| it.1.packed.bytes() + 32);
+            let room = Vec::with_capacity(packed.sum());
+            postcard::to_io(&answer, room).expect("its lengths are all known")
+        };
         Self {
             rows_read: 0,
             rest: (outcome.as_ref().ok()).and_then(|answer| answer.aggregated.as_ref()?.rest),

@@ -93,6 +93,8 @@ pub(crate) struct Search {
     pub is_slice: bool,
     /// Whether it is for a subscription to all its rows, which need no ranks.
     pub packs_rows: bool,
+    /// The bits of the aggregates that decide a subscription's rows, if all are minima and maxima.
+    pub extremes_read: u64,
     pub lead: Vec<Lead>,
     pub parts: Parts,
     pub on_error: OnError,
@@ -272,7 +274,8 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
         }
         // A decimal mean has at least 16 digits, but the group's may have more than its parts'.
         (Function::Avg, Value::Decimal { digits, scale })
-            if !is_short_mean(view, part, index, digits, scale) =>
+            if may_have_other_scale(digits, scale)
+                && !is_short_mean(view, part, index, digits, scale) =>
         {
             let hair = digits.abs() / 10_i128.pow(SURE_DIGITS) + 1;
             let digits = digits + if direction.descending { hair } else { -hair };
@@ -282,6 +285,16 @@ fn place_part(view: &View, part: &Group, index: usize, direction: Direction) -> 
         (_, value) => value,
     };
     Some(direction.place(value))
+}
+
+/// Whether another quotient that is about equal to this one could have another scale. PostgreSQL guesses
+/// a quotient's size from its operands' first digits in base 10,000, and errs only if those are equal. The
+/// quotient is then from one to two times a power of 10,000. Anywhere else, rounding keeps means in order.
+fn may_have_other_scale(digits: i128, scale: u8) -> bool {
+    let digits = digits.unsigned_abs();
+    digits.checked_ilog10().is_none_or(|power| {
+        (power as i32 - i32::from(scale)) % 4 == 0 && digits <= 2 * 10_u128.pow(power)
+    })
 }
 
 /// Whether a part's mean is exact, and so short that no group's mean is rounded past it. It then

@@ -9,6 +9,8 @@
 //! | `reminders` | the entries that a pass must offer again after small changes, and when |
 //! | `tally` | bounds on sums and counts that are spread over several cells |
 
+mod extremes;
+mod interest;
 mod pass;
 pub(crate) mod rank;
 mod reminders;
@@ -16,6 +18,7 @@ mod score;
 mod scorer;
 pub(crate) mod tally;
 
+pub use interest::Want;
 pub use pass::{ChangeFilter, Observer, Offers};
 pub use reminders::Reminders;
 pub use score::{Ranked, Ranking};

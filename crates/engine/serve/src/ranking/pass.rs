@@ -41,13 +41,15 @@ use std::cell::LazyCell;
 use std::ops::Range;
 
 use skewproof_join::{
-    Bounds, Effect, Entry, FIRST_FROZEN_ID, HeavyKey, Reading, RootRows, STRIDE, as_double,
-    prefetch,
+    Bounds, Effect, Entry, FIRST_FROZEN_ID, HeavyKey, Measure, Reading, RootRows, STRIDE,
+    as_double, prefetch,
 };
 use skewproof_query::Function;
 
+use super::extremes::Extremes;
+use super::interest::{Want, add_ids_that_may_matter, add_ids_under_new_rows};
 use super::reminders::{Agenda, Reminders};
-use super::scorer::{band_top, greatest_top};
+use super::scorer::band_top;
 use super::{Ranked, Ranking, Scales, Scorer};
 
 /// What a pass shows entries to.
@@ -58,6 +60,12 @@ pub trait Observer {
 
     /// Looks at an entry, and says after which small changes it must be shown it again.
     fn observe(&mut self, entry: Entry<'_>) -> Reminders;
+
+    /// [`observe`](Self::observe), for an entry that it could have been shown before, and that has
+    /// not failed then or now. The aggregates whose bits are in `same` have not changed since.
+    fn observe_again(&mut self, entry: Entry<'_>, _same: u64) -> Reminders {
+        self.observe(entry)
+    }
 
     /// Learns that an entry that it wanted has vanished, and is shown it as it was before.
     fn observe_vanished(&mut self, _old: Entry<'_>) {}
@@ -70,6 +78,11 @@ pub trait Observer {
 
     /// It wants no entry whose ceiling is under this, unless it has asked for a reminder.
     fn least_wanted(&self, ranking: Ranking) -> f64;
+
+    /// At most `most` wants, which cover every entry that it must be shown if it appears.
+    fn wants(&self, _most: usize) -> Vec<Want> {
+        vec![Want::default()]
+    }
 }
 
 /// Decides which changes to side factors an observer is shown. It belongs to one cell, and must be
@@ -80,6 +93,8 @@ pub struct ChangeFilter {
     pub wants_all: bool,
     /// An entry is shown whenever its ceiling under one of these may have risen.
     pub rankings: Vec<Ranking>,
+    /// The aggregates, as bits, of which the observer is told whether they have changed.
+    pub compared: u64,
     reminders: Agenda,
     scales: Scales,
 }
@@ -113,6 +128,9 @@ impl Offers {
 impl ChangeFilter {
     /// Offers the observer every entry with an id in this range, newest first.
     pub fn observe_ids(&mut self, reading: Reading<'_>, ids: Range<u32>, to: &mut impl Observer) {
+        if ids.len() > 1 {
+            self.prepare_scales(reading);
+        }
         let later = reading.ids()..FIRST_FROZEN_ID;
         let mut offers = Offers::of(Vec::from_iter(ids.filter(|id| !later.contains(id))));
         while !offers.is_empty() {
@@ -121,7 +139,8 @@ impl ChangeFilter {
     }
 
     /// Offers the observer up to `most` more entries, and no more than a stride. If they are
-    /// [changes](Self::changes), `old` must be the version that they are changes since.
+    /// [changes](Self::changes), `old` must be the version that they are changes since, and the observer
+    /// must speak for all who have asked for reminders.
     pub fn offer(
         &mut self,
         offers: &mut Offers,
@@ -150,6 +169,18 @@ impl ChangeFilter {
         }
     }
 
+    /// Gives each id a scale, if some ranking is scaled. Returns the rankings' measures, and whether one is.
+    fn prepare_scales(&mut self, reading: Reading<'_>) -> (Vec<Measure>, bool) {
+        let measure = |ranking: &Ranking| Scorer::new(reading, *ranking).measure;
+        let measures = Vec::from_iter(self.rankings.iter().filter_map(measure));
+        let is_scaled = reading.factors() > 1 && measures.iter().any(|measure| measure.is_scaled);
+        match is_scaled {
+            true => self.scales.0.resize(reading.ids() as usize, f32::INFINITY),
+            false => self.scales = Scales::default(),
+        }
+        (measures, is_scaled)
+    }
+
     /// The entries that are new or have vanished since `old`, or whose root row has changed, or that
     /// have a change to a side factor or a heavy key that passes this filter.
     pub fn changes<'a>(
@@ -158,14 +189,9 @@ impl ChangeFilter {
         reading: Reading<'a>,
         to: &impl Observer,
     ) -> Offers {
-        let measure = |ranking: &Ranking| Scorer::new(reading, *ranking).measure;
-        let measures = Vec::from_iter(self.rankings.iter().filter_map(measure));
-        let is_scaled = reading.factors() > 1 && measures.iter().any(|measure| measure.is_scaled);
-        match is_scaled {
-            true => self.scales.0.resize(reading.ids() as usize, f32::INFINITY),
-            false => self.scales = Scales::default(),
-        }
+        let (measures, is_scaled) = self.prepare_scales(reading);
         let falls_matter = (self.rankings.iter()).any(|by| can_rise_as_counts_fall(reading, by));
+        self.reminders.passes.begin();
         let mut ids = reading.changed_ids(old);
         for side in 1..reading.factors() {
             let wants_all = self.wants_all || measures.iter().any(|measure| measure.factor == side);
@@ -194,19 +220,29 @@ impl ChangeFilter {
         ids: &mut Vec<u32>,
     ) {
         let (mut rows, mut tops) = (Vec::new(), Vec::new());
+        let (mut needed, mut fresh, mut risen) = (Vec::new(), Vec::new(), Vec::new());
+        let may_freeze = new.may_freeze();
         for row in new.changed_rows(side, old) {
             let before = old.factor_row(side, row.number).map_or(0.0, band_top);
             let after = band_top(row);
-            let needs_all = matters(before, after) || row.has_failed() || before == 0.0;
-            if needs_all || (is_scaled && after > before) {
+            let needs_all = matters(before, after) || row.has_failed();
+            if needs_all || before == 0.0 || (is_scaled && after > before) {
                 rows.push(row);
-                tops.push((before, after, needs_all));
+                tops.push((before, after));
+                match needs_all {
+                    _ if !may_freeze => {}
+                    true => needed.push(row),
+                    false if before == 0.0 => fresh.push(row),
+                    false => risen.push(row),
+                }
             }
+            let earlier = ids.len();
             self.reminders.take_due(side, row, new.ids(), ids);
+            new.expect_under(side, row, &ids[earlier..]);
         }
         new.ids_under(side, &rows, |position, id| {
             ids.push(id);
-            let (before, after, _) = tops[position];
+            let (before, after) = tops[position];
             if let Some(scale) = self.scales.0.get_mut(id as usize)
                 && before != after
             {
@@ -218,12 +254,12 @@ impl ChangeFilter {
             let scaled = all.filter(|(scorer, _)| scorer.measure.is_some_and(|it| it.is_scaled));
             Vec::from_iter(scaled.map(|(scorer, by)| (scorer, observer.least_wanted(by))))
         });
-        let may_matter = |position: usize, bounds: Bounds<'_>| {
-            let (_, top, needs_all) = tops[position];
-            let share = greatest_top(new, side).map_or(1.0, |greatest| top / greatest);
-            needs_all || (scaled.iter()).any(|(it, least)| it.block_bound(bounds, share) >= *least)
+        let may_matter = |share, bounds: Bounds<'_>| {
+            (scaled.iter()).any(|(it, least)| it.block_bound(bounds, side, share) >= *least)
         };
-        new.frozen_ids_under(side, &rows, may_matter, |_, id| ids.push(id));
+        new.frozen_ids_under(side, &needed, |_, _| true, |_, id| ids.push(id));
+        add_ids_under_new_rows(new, (side, fresh), observer, ids);
+        add_ids_that_may_matter(new, (side, &risen), may_matter, ids);
     }
 
     /// Once each, the ids that the changes to heavy keys between two versions call for. A key that
@@ -260,7 +296,8 @@ impl ChangeFilter {
             if needs_all {
                 ids.extend(key.ids());
             } else if let Some(mut waiting) = reminded {
-                waiting.take_due(as_double(key.count()), new.ids(), &mut ids);
+                let passes = &self.reminders.passes;
+                waiting.take_due(as_double(key.count()), new.ids(), passes, &mut ids);
                 self.reminders.heavy_keys.insert(key.id(), waiting);
             }
         }
@@ -270,7 +307,30 @@ impl ChangeFilter {
     }
 
     /// Adds to `wanted` those of at most a stride of ids that the observer wants.
+    ///
+    /// A row whose scale is not known is taken to have the greatest, which under skew is thousands of times
+    /// too high. Finding its own costs far less than showing it, so the observer is then asked again.
     fn prefilter(
+        &mut self,
+        reading: Reading<'_>,
+        ids: &[u32],
+        observer: &mut impl Observer,
+        wanted: &mut Vec<u32>,
+    ) {
+        let earlier = wanted.len();
+        self.ask(reading, ids, observer, wanted);
+        let is_unknown = |id: &u32| self.scales.0.get(*id as usize) == Some(&f32::INFINITY);
+        let unknown = Vec::from_iter(wanted[earlier..].iter().copied().filter(is_unknown));
+        if !unknown.is_empty() {
+            reading.sides_of(&unknown, |id, sides| {
+                let scale = sides.iter().copied().map(band_top).product();
+                self.scales.note(id, round_up(scale));
+            });
+            self.ask(reading, &wanted.split_off(earlier), observer, wanted);
+        }
+    }
+
+    fn ask(
         &mut self,
         reading: Reading<'_>,
         ids: &[u32],
@@ -305,11 +365,16 @@ impl ChangeFilter {
     ) {
         // Entries come in the order of their ids.
         let (mut unseen, mut absent) = (ids.iter().copied(), Vec::new());
+        let before = old.and_then(|old| Extremes::read(old, reading, ids, self.compared));
         reading.entries(ids, |entry| {
             absent.extend(unseen.by_ref().take_while(|&id| id != entry.id()));
             let scale = entry.rows().skip(1).map(band_top).product();
             self.scales.note(entry.id(), round_up(scale));
-            self.reminders.add(entry, observer.observe(entry));
+            let reminders = match before.as_ref().and_then(|it| it.same_in(entry)) {
+                Some(same) => observer.observe_again(entry, same),
+                None => observer.observe(entry),
+            };
+            self.reminders.add(entry, reminders, old.is_some());
         });
         absent.extend(unseen);
         if absent.is_empty() {

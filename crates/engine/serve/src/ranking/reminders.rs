@@ -14,7 +14,11 @@
 //! - A root row's count is a sum of terms that are not negative, each a multiple of at most one heavy
 //!   key's count. It grows by no more than the key that grows most, so each key has the whole slack.
 //!
-//! An entry may also have reminders from earlier showings. Those can only bring it back sooner.
+//! # Reminders from earlier showings
+//!
+//! They can only bring an entry back sooner. But each showing adds one for every heavy key of the entry, so
+//! they would multiply. A pass over changes asks every observer what it needs from then on, so it *outdates*
+//! such an entry's reminders from earlier passes, which are dropped when they fall due.
 
 use skewproof_hash::Map;
 use skewproof_join::{Entry, FIRST_FROZEN_ID, FactorRow, as_double};
@@ -61,33 +65,79 @@ impl Reminders {
     }
 }
 
-/// The reminders that wait for one count: each an id, and the count above which it is due. An id may
-/// repeat.
-#[derive(Debug, Default)]
-pub(super) struct Waiting(Vec<(u32, f32)>);
+/// Stands for the pass of a reminder that is never outdated, because its entry is under no heavy key.
+const LASTING: u32 = u32::MAX;
 
-impl Waiting {
-    fn add(&mut self, id: u32, count: f64, slack: f64) {
+#[derive(Clone, Copy, Debug)]
+struct Reminder {
+    id: u32,
+    due_above: f32,
+    /// The latest pass over changes when it was asked for, or [`LASTING`].
+    pass: u32,
+}
+
+impl Reminder {
+    fn new(id: u32, count: f64, slack: f64, pass: u32) -> Self {
         let due_above = match slack > 1.0 {
             true => ((count * slack) as f32).next_down(),
             false => f32::NEG_INFINITY,
         };
+        Self {
+            id,
+            due_above,
+            pass,
+        }
+    }
+}
+
+/// Tells which reminders are outdated.
+#[derive(Debug, Default)]
+pub(super) struct Passes {
+    /// Once this can grow no more, no later reminder is ever outdated.
+    latest: u32,
+    /// By the id of an entry under heavy keys, a pass that showed it.
+    shown: Map<u32, u32>,
+}
+
+impl Passes {
+    pub fn begin(&mut self) {
+        self.latest = self.latest.saturating_add(1);
+    }
+
+    fn is_current(&self, reminder: &Reminder) -> bool {
+        reminder.pass == LASTING
+            || (self.shown.get(&reminder.id)).is_none_or(|pass| *pass <= reminder.pass)
+    }
+}
+
+/// The reminders that wait for one count. An id may repeat.
+#[derive(Debug, Default)]
+pub(super) struct Waiting(Vec<Reminder>);
+
+impl Waiting {
+    fn add(&mut self, reminder: Reminder, passes: &Passes) {
         if self.0.len() == self.0.capacity() {
-            (self.0).sort_unstable_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-            self.0.dedup_by_key(|(id, _)| *id);
+            self.0.retain(|it| passes.is_current(it));
+            (self.0).sort_by(|a, b| (a.id.cmp(&b.id)).then(a.due_above.total_cmp(&b.due_above)));
+            self.0.dedup_by_key(|it| it.id);
             self.0.reserve(self.0.len());
         }
-        self.0.push((id, due_above));
+        self.0.push(reminder);
     }
 
     /// Removes those that are due after a change that has left this count, which is all of them if it
-    /// is zero. Adds their ids to `out`, if they are frozen or under `ids`.
-    pub fn take_due(&mut self, count: f64, ids: u32, out: &mut Vec<u32>) {
-        self.0.retain(|&(id, due_above)| {
-            let is_due = count > f64::from(due_above) || count == 0.0;
-            out.extend((is_due && !(ids..FIRST_FROZEN_ID).contains(&id)).then_some(id));
-            !is_due
-        });
+    /// is zero. Adds the ids of the current ones to `out`, if they are frozen or under `ids`.
+    pub fn take_due(&mut self, count: f64, ids: u32, passes: &Passes, out: &mut Vec<u32>) {
+        let is_due = |it: &Reminder| count > f64::from(it.due_above) || count == 0.0;
+        let mut kept = 0;
+        // Few of a long list are due at a time, so the others are not moved.
+        while let Some(skipped) = self.0[kept..].iter().position(is_due) {
+            kept += skipped;
+            let due = self.0.swap_remove(kept);
+            if !(ids..FIRST_FROZEN_ID).contains(&due.id) && passes.is_current(&due) {
+                out.push(due.id);
+            }
+        }
     }
 }
 
@@ -98,22 +148,31 @@ pub(super) struct Agenda {
     sides: Map<(u32, u32), Waiting>,
     /// By the id of a heavy key.
     pub heavy_keys: Map<u64, Waiting>,
+    pub passes: Passes,
 }
 
 impl Agenda {
-    pub fn add(&mut self, entry: Entry<'_>, reminders: Reminders) {
-        if reminders.sides.is_finite() {
-            self.add_to_sides(entry, reminders.sides);
+    /// They `are_all` that any observer needs if the latest pass over changes has shown the entry.
+    pub fn add(&mut self, entry: Entry<'_>, reminders: Reminders, are_all: bool) {
+        if !reminders.sides.min(reminders.heavy_keys).is_finite() {
+            return;
         }
-        if reminders.heavy_keys.is_finite() {
-            for key in entry.heavy_keys() {
-                let waiting = self.heavy_keys.entry(key.id()).or_default();
-                waiting.add(entry.id(), as_double(key.count()), reminders.heavy_keys);
-            }
+        let mut keys = entry.heavy_keys().peekable();
+        let pass = keys.peek().map_or(LASTING, |_| self.passes.latest);
+        if are_all && pass != LASTING {
+            self.passes.shown.insert(entry.id(), pass);
+        }
+        if reminders.sides.is_finite() {
+            self.add_to_sides(entry, reminders.sides, pass);
+        }
+        let slack = reminders.heavy_keys;
+        for key in keys.take_while(|_| slack.is_finite()) {
+            let reminder = Reminder::new(entry.id(), as_double(key.count()), slack, pass);
+            (self.heavy_keys.entry(key.id()).or_default()).add(reminder, &self.passes);
         }
     }
 
-    fn add_to_sides(&mut self, entry: Entry<'_>, slack: f64) {
+    fn add_to_sides(&mut self, entry: Entry<'_>, slack: f64, pass: u32) {
         let needs_one =
             |row: &FactorRow<'_>| slack <= 1.0 || band_top(*row) > as_double(row.count());
         let sides = || {
@@ -128,7 +187,8 @@ impl Agenda {
         };
         for (side, row) in sides() {
             let waiting = self.sides.entry((side, row.number)).or_default();
-            waiting.add(entry.id(), as_double(row.count()), share);
+            let reminder = Reminder::new(entry.id(), as_double(row.count()), share, pass);
+            waiting.add(reminder, &self.passes);
         }
     }
 
@@ -136,7 +196,7 @@ impl Agenda {
     pub fn take_due(&mut self, side: usize, row: FactorRow<'_>, ids: u32, out: &mut Vec<u32>) {
         let key = (side as u32, row.number);
         if let Some(waiting) = self.sides.get_mut(&key) {
-            waiting.take_due(as_double(row.count()), ids, out);
+            waiting.take_due(as_double(row.count()), ids, &self.passes, out);
             if waiting.0.is_empty() {
                 self.sides.remove(&key);
             }
@@ -150,7 +210,7 @@ mod tests {
 
     fn due_at(waiting: &mut Waiting, count: f64) -> Vec<u32> {
         let mut ids = Vec::new();
-        waiting.take_due(count, u32::MAX, &mut ids);
+        waiting.take_due(count, u32::MAX, &Passes::default(), &mut ids);
         ids
     }
 
@@ -158,7 +218,7 @@ mod tests {
     fn a_reminder_waits_until_its_slack_is_used_or_its_count_is_zero() {
         let mut waiting = Waiting::default();
         for (id, slack) in [(1, 1.0), (2, 1.1), (3, 2.0)] {
-            waiting.add(id, 100.0, slack);
+            waiting.add(Reminder::new(id, 100.0, slack, 0), &Passes::default());
         }
         assert_eq!(due_at(&mut waiting, 99.0), [1]);
         assert!(due_at(&mut waiting, 109.0).is_empty());
@@ -169,9 +229,25 @@ mod tests {
     #[test]
     fn repeats_take_no_more_room_and_the_soonest_is_kept() {
         let mut waiting = Waiting::default();
-        waiting.add(7, 100.0, 1.1);
-        (0..1000).for_each(|_| waiting.add(7, 100.0, 2.0));
+        waiting.add(Reminder::new(7, 100.0, 1.1, 0), &Passes::default());
+        (0..1000).for_each(|_| waiting.add(Reminder::new(7, 100.0, 2.0, 0), &Passes::default()));
         assert!(waiting.0.capacity() <= 8);
         assert_eq!(due_at(&mut waiting, 111.0), [7]);
+    }
+
+    #[test]
+    fn an_outdated_reminder_is_dropped_and_never_displaces_a_current_one() {
+        let (mut waiting, mut passes) = (Waiting::default(), Passes::default());
+        waiting.add(Reminder::new(7, 100.0, 1.1, 0), &passes);
+        waiting.add(Reminder::new(8, 100.0, 1.1, 0), &passes);
+        passes.begin();
+        passes.shown.insert(7, passes.latest);
+        (0..100).for_each(|_| waiting.add(Reminder::new(7, 100.0, 2.0, 1), &passes));
+        for (count, due) in [(111.0, 8), (201.0, 7)] {
+            let mut ids = Vec::new();
+            waiting.take_due(count, u32::MAX, &passes, &mut ids);
+            ids.dedup();
+            assert_eq!(ids, [due]);
+        }
     }
 }

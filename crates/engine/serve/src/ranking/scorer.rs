@@ -161,8 +161,8 @@ impl Scorer {
     }
 
     /// No less than any of the [`Scorer::scores`] of the entries in a frozen block. If only those under
-    /// one row of a side matter, `share` is the top of its band over [`greatest_top`], and otherwise 1.
-    pub fn block_bound(&self, bounds: Bounds<'_>, share: f64) -> f64 {
+    /// one row of a `side` matter, `share` is the top of its band over [`greatest_top`]. Otherwise they are 0 and 1.
+    pub fn block_bound(&self, bounds: Bounds<'_>, side: usize, share: f64) -> f64 {
         let measure = self
             .bounding_measure()
             .filter(|_| !bounds.may_have_failed());
@@ -173,6 +173,7 @@ impl Scorer {
             .ranking
             .score(&ends[0])
             .max(self.ranking.score(&ends[1]));
+        let share = share * bounds.share_of_sides(side);
         own.max(own * self.max_scale * share * (1.0 + SCORE_ERROR))
     }
 

@@ -367,6 +367,11 @@ impl Tally {
         self.suspects.extend(self.near.iter().cloned());
     }
 
+    /// Makes a suspect of a group that has lost its margin, until the next review.
+    pub fn suspect(&mut self, key: Key) {
+        self.suspects.insert(key);
+    }
+
     /// Drops the suspects that `bar` clears or that are followed already, and counts the rest.
     pub fn review(&mut self, bar: Bar, is_followed: impl Fn(&Key) -> bool) -> usize {
         let mut suspects = std::mem::take(&mut self.suspects);

@@ -121,7 +121,13 @@ fn a_recording_gives_only_the_versions_that_its_lane_has_seen() {
         ));
     }
     for (version, rows) in expected {
-        assert_eq!(recording.rows_at(version), rows, "{version}");
+        assert_eq!(rows_at(&recording, version), rows, "{version}");
     }
-    assert_eq!(recording.rows_at(world.grid.version() + 1), None);
+    assert_eq!(rows_at(&recording, world.grid.version() + 1), None);
+}
+
+fn rows_at(recording: &Recording, version: u64) -> Option<Vec<(skewproof_query::Row, i64)>> {
+    let mut rows = Vec::new();
+    recording.visit_at(version, |row, copies| rows.push((row.to_vec(), copies)))?;
+    Some(rows)
 }

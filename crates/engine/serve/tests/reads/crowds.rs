@@ -2,7 +2,9 @@
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use skewproof_hypercube::Plan;
 use skewproof_query::Value;
+use skewproof_serve::Cells;
 
 use crate::costs::{signed_world, world};
 use crate::world::{Reader, World, record, sorted};
@@ -115,5 +117,52 @@ fn no_member_of_a_crowd_passes_the_threshold_unseen() {
         }
         let factor = dice.random_range(1..1000);
         raise_crowd(&mut world, &mut reader, |k| k * factor % 97);
+    }
+}
+
+/// Moves the group `k` to other cells in place, checks the next version, and returns the rows that were scanned.
+fn move_in_place(world: &mut World, reader: &mut Reader, k: i64) -> usize {
+    // At the other versions, the grid rebuilds its cells.
+    while world.grid.version().is_multiple_of(3) {
+        raise_crowd(world, reader, |_| 20);
+    }
+    let (graph, old) = (&world.grid.graph, world.grid.plan());
+    let value = Value::Int(k).fingerprint(&world.view.seed);
+    let key = (graph.grouped[0], value);
+    let moves_it = |plan: &Plan| {
+        old.moved_by(plan).all(|it| it == key)
+            && plan.cells_meeting(&[key]) != old.cells_meeting(&[key])
+    };
+    let mut plans =
+        (world.grid.version()..).map(|seed| old.arbitrary_repartition(graph, seed, &[value]));
+    let plan = plans.find(moves_it).expect("there are many");
+    world.migrate(plan);
+    world.grid.take_cost();
+    world.publish();
+    assert_eq!(reader.read(), sorted(world.expected(&reader.sql)));
+    world.grid.take_cost().rows_visited
+}
+
+#[test]
+fn a_crowded_search_survives_a_split_in_place() {
+    let (mut world, mut reader) = spread_crowd(&[]);
+    let graph = &world.grid.graph;
+    let mut plans = (0..).map(|seed| Plan::arbitrary(graph, seed, 16, &[]));
+    let plan = plans.find(|it| it.share(graph.grouped[0]) == 4 && it.cells() >= 12);
+    world.migrate(plan.expect("there are many"));
+    world.grid.take_cost();
+    world.publish();
+    let everywhere = world.grid.take_cost().rows_visited;
+    for _ in 0..3 {
+        raise_crowd(&mut world, &mut reader, |_| 20);
+    }
+    let outsider = move_in_place(&mut world, &mut reader, CROWD + 1);
+    assert!(outsider * 100 < everywhere, "{outsider} of {everywhere}");
+    for k in [300, 301, 302, 300, 303, 304] {
+        let member = move_in_place(&mut world, &mut reader, k);
+        assert!(member * 100 < everywhere, "{member} of {everywhere}");
+        // It overtakes the leaders by a part that is under the usual floor.
+        world.insert("a", vec![record(k, 1, 15, k * 20 + 200)]);
+        raise_crowd(&mut world, &mut reader, |_| 20);
     }
 }

@@ -470,6 +470,13 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
     }
 }
 
+/// Newcomers may be served by another advance to the same version.
+fn advance_again(seed: u64, world: &mut World, readers: &mut Vec<Reader>) -> bool {
+    let dice = &mut StdRng::seed_from_u64(seed ^ world.grid.version() << 32);
+    replace_some_readers(dice, world, readers);
+    advance(dice, world)
+}
+
 fn any_view(dice: &mut StdRng, on_error: OnError, distinct_one_in: u32) -> String {
     match on_error {
         OnError::Fail => view(dice, distinct_one_in),
@@ -566,6 +573,8 @@ fn run_view(
         }
         let has_advanced = advance(dice, &mut world);
         passed_over.clear();
+        let has_advanced =
+            has_advanced && (step % 5 > 0 || advance_again(seed, &mut world, &mut readers));
         let expected = |sql: &str| model::answer(&world.selection(sql), &groups).expect(sql);
         for reader in readers
             .iter_mut()

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::value::RawValue;
 use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
 
+use super::paths::{self, by_columns};
 use super::values::Writer;
 
 /// What Debezium's flattening can add to a row. Both are always strings.
@@ -67,22 +68,29 @@ impl<'a> Event<'a> {
                     false => Self::of_debezium(&value, stream, table),
                 }
             }
-            _ => Self::of_row(by_columns(stream, value), table, format),
+            _ => {
+                let checked = paths::check(stream, &value);
+                match Self::of_row(by_columns(stream, value), table, format) {
+                    Ok(event) if event.op == Op::Delete => Ok(event),
+                    event => checked.and(event),
+                }
+            }
         }
     }
 
     fn of_debezium(event: &Object<'a>, stream: &Stream, table: &Table) -> Result<Self, String> {
-        let part = |name: &str| {
-            Some(by_columns(
-                stream,
-                object(event.get(name)?.get().as_bytes())?,
-            ))
-        };
+        let raw = |name: &str| object(event.get(name)?.get().as_bytes());
+        let part = |name: &str| Some(by_columns(stream, raw(name)?));
         let op = op_in(event, "op")?.ok_or("expected a Debezium event whose op is c, r, u or d")?;
         let row = match op {
             Op::Delete => part("before").unwrap_or_default(),
-            _ => (part("after").filter(|row| row.keys().any(|it| is_column(table, it))))
-                .ok_or("expected a Debezium event with a row of this table in \"after\"")?,
+            _ => {
+                let after = raw("after").unwrap_or_default();
+                paths::check(stream, &after)?;
+                Some(by_columns(stream, after))
+                    .filter(|row| row.keys().any(|it| is_column(table, it)))
+                    .ok_or("expected a Debezium event with a row of this table in \"after\"")?
+            }
         };
         Ok(Self {
             op,
@@ -133,6 +141,16 @@ impl<'a> Event<'a> {
 
     pub fn source(&self) -> Object<'a> {
         (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
+    }
+
+    /// When the source made the change, by its own clock. A snapshot's row has no such time.
+    pub fn source_millis(&self) -> Option<u64> {
+        #[derive(serde::Deserialize)]
+        struct Source {
+            ts_ms: u64,
+        }
+        let source = self.source.filter(|_| self.op != Op::Read)?;
+        Some(serde_json::from_str::<Source>(source.get()).ok()?.ts_ms)
     }
 
     /// The JSON of one field of the source, which flattening may have put in the row.
@@ -195,32 +213,6 @@ fn check_that_it_is_a_row(row: &Object, table: &Table, has_format: bool) -> Resu
              itself, say format = 'plain'"
         ))
     })
-}
-
-/// Gives the fields that are nested, or have other names, the names of the columns that they fill.
-pub fn by_columns<'a>(stream: &Stream, mut row: Object<'a>) -> Object<'a> {
-    let get = |object: &Object<'a>, name: &str| {
-        let folded = || object.iter().find(|it| it.0.to_lowercase() == name);
-        object.get(name).or_else(|| Some(folded()?.1)).copied()
-    };
-    let mut found = Vec::new();
-    for Column { name, .. } in &stream.columns {
-        if stream.mapping.paths.contains_key(name) || name.contains('.') {
-            let path = stream.mapping.path_of(name);
-            let inside =
-                |outer: &'a RawValue, name: &&str| get(&object(outer.get().as_bytes())?, name);
-            let nested = || path[1..].iter().try_fold(get(&row, path[0])?, inside);
-            found.push((name, get(&row, &path.join(".")).or_else(nested)));
-        }
-    }
-    for (name, json) in found {
-        let fills_it = |field: &str| {
-            position(&stream.columns, field).is_some_and(|at| stream.columns[at].name == *name)
-        };
-        row.retain(|field, _| !fills_it(field));
-        row.extend(json.map(|it| (name.clone(), it)));
-    }
-    row
 }
 
 fn has_key(row: &Object, table: &Table) -> bool {

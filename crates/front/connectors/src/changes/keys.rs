@@ -8,9 +8,8 @@ use std::borrow::Cow;
 use skewproof_query::{Column, MessageKey, Row, Type, Value};
 
 use super::doubts::Identity;
-use super::envelopes::{
-    Event, Object, Op, by_columns, field, object, position, without_prefix, wrapped,
-};
+use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
+use super::paths::by_columns;
 use super::values::{Reader, Writer, is_json, text};
 use super::{Changes, Values};
 
@@ -47,7 +46,7 @@ impl Changes {
         };
         // A key need not be nested as its row is.
         let named = |mut fields: Object<'a>| {
-            if !self.stream.mapping.paths.is_empty() {
+            if !(self.stream.mapping.paths.is_empty() && self.stream.past.renamed.is_empty()) {
                 fields.extend(by_columns(&self.stream, fields.clone()));
             }
             Key::Object(fields)

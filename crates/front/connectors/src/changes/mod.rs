@@ -18,6 +18,7 @@
 mod doubts;
 mod envelopes;
 mod keys;
+mod paths;
 mod records;
 mod schema;
 #[cfg(test)]
@@ -61,6 +62,8 @@ pub struct Change<'a> {
     pub doubts: Doubts,
     /// The event's LSN, if it has one and that is the table's version column.
     pub lsn: Option<u64>,
+    /// When the source made it, if the event says so.
+    pub source_millis: Option<u64>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -133,7 +136,10 @@ impl Changes {
         };
         let updates_key =
             raw.has_old_key || (event.op == Op::Insert && previous.is_some_and(is_first_part));
-        self.read(&event, schema, raw.key, updates_key).map(Some)
+        Ok(Some(Change {
+            source_millis: event.source_millis(),
+            ..self.read(&event, schema, raw.key, updates_key)?
+        }))
     }
 
     fn read_tombstone<'a>(&self, key: Option<&'a [u8]>) -> Result<Change<'a>, String> {
@@ -290,6 +296,7 @@ impl Changes {
         let lsn = (self.stream.lsn_version()).and_then(|at| values[at].as_deref());
         Ok(Change {
             lsn: lsn.map(crate::lsn::parse).transpose()?.flatten(),
+            source_millis: None,
             values,
             doubts,
         })

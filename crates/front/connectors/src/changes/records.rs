@@ -5,9 +5,11 @@
 use std::borrow::Cow;
 
 use serde_json::value::RawValue;
+use skewproof_http::COLUMN_MARK;
 use skewproof_query::Stream;
 
-use super::envelopes::{Object, by_columns, is_struct, object, position, without_prefix, wrapped};
+use super::envelopes::{Object, is_struct, object, position, without_prefix, wrapped};
+use super::paths::{self, by_columns};
 use super::schema::{Fields, Schemas, written};
 use super::values::{Reader, Writer};
 use crate::message::RECORD_BITS;
@@ -49,11 +51,12 @@ impl Records {
         let may_be_wrapped = (first_name.starts_with(b"\"schema\"")
             || first_name.starts_with(b"\"payload\""))
             && is_enveloped != Some(false);
-        let Some(mut row) = may_be_wrapped.then(|| object(json)).flatten() else {
+        let is_unusual = may_be_wrapped || may_have_former_name(stream, json);
+        let Some(mut row) = is_unusual.then(|| object(json)).flatten() else {
             return Ok(json.into());
         };
         let mut schema = None;
-        if let Some((its_schema, payload)) = wrapped(&row)
+        if let Some((its_schema, payload)) = wrapped(&row).filter(|_| may_be_wrapped)
             && (is_enveloped.is_some() || is_envelope(stream, its_schema, payload)?)
         {
             row = object(payload.as_bytes()).ok_or("expected an object as the payload")?;
@@ -63,6 +66,16 @@ impl Records {
             .into_bytes()
             .into())
     }
+}
+
+fn may_have_former_name(stream: &Stream, json: &[u8]) -> bool {
+    stream.past.renamed.iter().any(|(_, name)| {
+        // Any other byte may be escaped, or be in another case.
+        let is_plain = |it: &&u8| it.is_ascii_alphanumeric() || **it == b'_';
+        let start = &name.as_bytes()[..name.as_bytes().iter().take_while(is_plain).count()];
+        (json.windows(start.len() + 1))
+            .any(|it| it[0] == b'"' && it[1..].eq_ignore_ascii_case(start))
+    })
 }
 
 /// Whether an object with just these two fields is an envelope, and not itself a record of the stream.
@@ -98,12 +111,13 @@ fn several(value: &[u8]) -> Option<Vec<&[u8]>> {
 }
 
 fn convert(stream: &Stream, row: Object, fields: &Fields) -> Result<String, String> {
+    paths::check(stream, &row)?;
     let (reader, mut converted) = (Reader::new(stream, Writer::Plain), Vec::new());
     for (name, json) in by_columns(stream, row) {
         if let Some(at) = position(&stream.columns, &name) {
-            let path = stream.mapping.path_of(&stream.columns[at].name).join(".");
+            let marked = format!("{COLUMN_MARK}{}", stream.columns[at].name);
             let json = reader.read(at, json.get(), written(stream, fields, &name))?;
-            converted.push(format!("{}:{json}", serde_json::Value::from(path)));
+            converted.push(format!("{}:{json}", serde_json::Value::from(marked)));
         }
     }
     Ok(format!("{{{}}}", converted.join(",")))

@@ -7,6 +7,7 @@ use std::rc::Rc;
 use serde::Deserialize;
 use skewproof_query::{EpochUnit, Stream};
 
+use super::paths::paths_of;
 use super::values::Written;
 
 const MAX_PREFIX_BYTES: usize = 200;
@@ -55,12 +56,24 @@ impl Schemas {
     }
 }
 
-/// How the field is written that [`by_columns`](super::envelopes::by_columns) has given this name.
+/// How the field is written that [`by_columns`](super::paths::by_columns) has given this name.
 pub fn written(stream: &Stream, fields: &Fields, name: &str) -> Option<Written> {
-    match stream.mapping.paths.get(name) {
-        Some(path) => fields.get(&path.join(".")).copied(),
-        None => fields.get(name).copied(),
+    if fields.is_empty() {
+        return None;
     }
+    let column = stream.columns.iter().position(|it| it.name == name);
+    let paths = column.map(|at| paths_of(stream, at)).unwrap_or_default();
+    if paths.is_empty() {
+        return fields.get(name).copied();
+    }
+    paths.iter().map(|it| it.join(".")).find_map(|path| {
+        let folded = || {
+            fields
+                .iter()
+                .find(|it| it.0.to_lowercase() == path.to_lowercase())
+        };
+        fields.get(&path).or_else(|| Some(folded()?.1)).copied()
+    })
 }
 
 impl Schema {

@@ -36,6 +36,8 @@ const NULL_DOCUMENT: &str =
     "is JSON's null, which a record cannot tell from NULL; make the column a TEXT";
 const FINE_KEY: &str =
     "is finer than a microsecond, so two keys could become one; make the column a BIGINT";
+const FINE_TEXT_KEY: &str =
+    "is finer than a microsecond, so two keys could become one; make the column a TEXT";
 const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 
 /// How a field is written.
@@ -124,6 +126,7 @@ impl<'s> Reader<'s> {
             {
                 Err(FINE_KEY)
             }
+            Written::Plainly if is_time && is_key && has_nanoseconds(json) => Err(FINE_TEXT_KEY),
             _ => it.to_json(json, column.ty),
         });
         read.map_err(|why| format!("column \"{}\": {json:.60} {why}", column.name))
@@ -254,4 +257,9 @@ fn is_digits(text: &str) -> bool {
 
 fn has_only_nulls(json: &str) -> bool {
     json.starts_with('[') && serde_json::from_str::<Vec<()>>(json).is_ok_and(|it| !it.is_empty())
+}
+
+fn has_nanoseconds(time: &str) -> bool {
+    let fraction = time.split_once(['.', ',']).unwrap_or_default().1;
+    (fraction.bytes().take_while(u8::is_ascii_digit).skip(6)).any(|it| it != b'0')
 }

@@ -25,8 +25,16 @@ pub fn float(out: &mut Vec<u8>, value: impl Into<f64> + Serialize + Copy) {
     }
 }
 
+/// Base 64 can look like a number, a date or `true`. So its first character is escaped, which no text's is.
+/// By that the decoder knows that it may fill only a column of text or JSON.
 pub fn bytes(out: &mut Vec<u8>, bytes: &[u8]) {
-    plain(out, BASE64_STANDARD.encode(bytes));
+    let text = BASE64_STANDARD.encode(bytes);
+    match text.as_bytes().first() {
+        Some(first) => {
+            write!(out, "\"\\u{first:04x}{}\"", &text[1..]).expect("memory can be written")
+        }
+        None => plain(out, text),
+    }
 }
 
 /// `digits` are in two's complement.

@@ -163,6 +163,7 @@ fn known_type(name: &str, message: &DynamicMessage, out: &mut Vec<u8>) -> Option
         "confluent.type.Decimal" => {
             json::decimal(out, field(1)?.as_bytes()?, field(3)?.as_i32()?.into())
         }
+        "google.protobuf.BytesValue" => json::bytes(out, field(1)?.as_bytes()?),
         // An `Any` can hold another without end, so it keeps its bytes.
         _ if name.starts_with("google.protobuf.")
             && (name.ends_with("Value")

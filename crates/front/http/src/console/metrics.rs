@@ -6,10 +6,10 @@
 use std::collections::BTreeMap;
 
 use skewproof_control::{Migration, ViewState};
-use skewproof_gateway::{SourceState, StreamHealth, ViewSummary};
+use skewproof_gateway::{SinkProgress, SourceState, StreamHealth, ViewSummary};
 use skewproof_input::Meter;
 use skewproof_net::{Admission, CheckpointStatus, NodeStatus, WorkerStatus};
-use skewproof_query::OnError;
+use skewproof_query::{OnError, Sink};
 
 use super::connections::LongRunning;
 use super::observer::Observation;
@@ -180,7 +180,20 @@ fn latest_migration(
     seen.coordinated.then(|| latest.map_or(0.0, read))
 }
 
-pub fn render(seen: &Observation) -> String {
+#[rustfmt::skip]
+const SINK: &[Metric<Option<SinkProgress>>] = &[
+    ("sink_up", "0 if the sink is failing, or nothing is known of it.",
+        |_, sink| Some(sink.as_ref().is_some_and(|it| it.error.is_none()).into())),
+    ("sink_backlog_changes", "Changes that the sink has yet to deliver.",
+        |_, sink| Some(sink.as_ref()?.backlog as f64)),
+    ("sink_gaps_total", "Times that the sink has told its receiver that versions were left out.",
+        |_, sink| Some(sink.as_ref()?.gaps as f64)),
+];
+
+pub fn render(
+    seen: &Observation,
+    sinks: &[(std::sync::Arc<Sink>, Option<SinkProgress>)],
+) -> String {
     let Observation {
         summary, status, ..
     } = seen;
@@ -224,12 +237,18 @@ pub fn render(seen: &Observation) -> String {
     });
     // A healthy cluster has the series too, so that its absence is never mistaken for health.
     let damage = damaged.chain(damage.is_empty().then(|| (String::new(), &0.0)));
+    let idle = Some(SinkProgress::default());
+    let none = sinks.is_empty().then(|| (String::new(), &idle));
+    let sinks = sinks
+        .iter()
+        .map(|(it, progress)| (labels(&[("sink", &it.name)]), progress));
     [
         families(seen, CLUSTER, [(String::new(), &())]),
         families(seen, DAMAGE, damage),
         families(seen, CONNECTION, connection_ages(&seen.connections)),
         families(seen, VIEW, views),
         families(seen, STREAM, streams),
+        families(seen, SINK, sinks.chain(none)),
         families(seen, GATEWAY_STREAM, rejections),
         families(seen, NODE, nodes),
         families(seen, GATEWAY, gateways),

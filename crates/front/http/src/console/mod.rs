@@ -129,7 +129,8 @@ async fn definition(State(client): State<Client>, Path(id): Path<u64>) -> Respon
 }
 
 async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
-    let text = metrics::render(&*observer.observe().await);
+    let (seen, sinks) = tokio::join!(observer.observe(), observer.client.sinks());
+    let text = metrics::render(&seen, &sinks);
     ([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text)
 }
 

@@ -19,7 +19,7 @@ const REUSED_FOR: Duration = Duration::from_millis(500);
 const MAX_WAIT: Duration = Duration::from_secs(1);
 
 pub struct Observer {
-    client: Client,
+    pub(super) client: Client,
     errors: [ErrorWatch; 2],
     last: Mutex<Option<(Instant, Arc<Observation>)>>,
 }

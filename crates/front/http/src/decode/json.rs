@@ -7,7 +7,7 @@ use arrow::array::ArrayRef;
 use serde::Deserialize;
 use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visitor};
 use serde_json::value::RawValue;
-use skewproof_query::Type;
+use skewproof_query::{TopicEncoding, Type};
 
 use super::Target;
 use super::format::{Unknown, not_utf8};
@@ -144,6 +144,15 @@ impl<'a> Reader<'a> {
         }
     }
 
+    /// Whether a string stands for bytes of Avro or Protobuf. Only those start with a needless escape.
+    fn is_bytes(&self, json: &str) -> bool {
+        let topic = self.target.stream.topic.as_ref();
+        matches!(
+            json.as_bytes(),
+            [b'"', b'\\', b'u', b'0', b'0', b'2'..=b'7', ..]
+        ) && topic.is_some_and(|it| it.encoding != TopicEncoding::Json)
+    }
+
     fn set(&mut self, index: usize, json: &str) -> Result<(), Rejection> {
         let column = &self.target.stream.columns[index];
         let mismatch = || Rejection::mismatch(column, json);
@@ -155,6 +164,10 @@ impl<'a> Reader<'a> {
             (Some(b't' | b'f'), Type::Boolean) | (_, Type::Jsonb) => Cow::Borrowed(json),
             (Some(b'-' | b'0'..=b'9'), ty) if takes_numbers(ty) => Cow::Borrowed(json),
             (Some(b'"'), _) if !json.contains('\\') => Cow::Borrowed(&json[1..json.len() - 1]),
+            (_, ty) if self.is_bytes(json) && !matches!(ty, Type::Text | Type::Char(_)) => {
+                let why = "the field is bytes; make the column a TEXT";
+                return Err(Rejection::invalid(why).in_column(&column.name));
+            }
             (Some(b'"'), _) => {
                 serde_json::from_str::<Text>(json)
                     .map_err(|_| mismatch())?

@@ -6,6 +6,7 @@
 mod apart;
 mod convert;
 mod csv;
+mod documents;
 mod exact;
 mod format;
 mod ipc;
@@ -137,15 +138,21 @@ impl Decoder {
         if expanded.is_some() && reading.format == Format::Arrow {
             columns = Result::from_iter(columns.into_iter().map(ipc::without_excess))?;
         }
+        if !matches!(reading.format, Format::Json | Format::Ndjson) {
+            documents::check(&self.posted, &self.names, &columns)?;
+        }
         assemble(&self.stream, self.schema.clone(), columns)
     }
 }
+
+/// In a topic's record, a field that has this before a column's name fills that column alone, whatever its path.
+pub const COLUMN_MARK: char = '\0';
 
 /// A table's copier has already named each field as its column.
 fn names_in_topic(stream: &Stream) -> Names {
     match stream.table {
         Some(_) => Names::of_columns(stream),
-        None => Names::declared(stream),
+        None => Names::declared(stream).with_marked_columns(stream),
     }
 }
 

@@ -41,6 +41,15 @@ impl Names {
         names
     }
 
+    /// Adds each column's own, after the [mark](super::COLUMN_MARK).
+    pub fn with_marked_columns(mut self, stream: &Stream) -> Self {
+        for (at, column) in stream.columns.iter().enumerate() {
+            let marked = format!("{}{}", super::COLUMN_MARK, column.name);
+            self.entry(&marked).columns.push(at);
+        }
+        self
+    }
+
     fn entry(&mut self, text: &str) -> &mut Name {
         let at = self.position(text).unwrap_or_else(|| {
             self.0.push(Name {

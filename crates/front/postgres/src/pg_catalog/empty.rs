@@ -44,6 +44,8 @@ pub(super) const TABLES: &[CatalogTable] = &[
         "seqrelid:oid seqtypid:oid seqstart:int8 seqincrement:int8 seqmax:int8 seqmin:int8
         seqcache:int8 seqcycle:bool"),
     empty("pg_catalog.pg_shdescription", "objoid:oid classoid:oid description"),
+    empty("pg_catalog.pg_statio_all_tables",
+        "relid:oid schemaname relname heap_blks_read:int8 heap_blks_hit:int8"),
     empty("pg_catalog.pg_statistic_ext",
         "oid:oid stxrelid:oid stxname stxnamespace:oid stxowner:oid stxstattarget:int4
         stxkeys:int2[] stxkind:text[]"),

@@ -11,12 +11,10 @@ use skewproof_query::{Element, SqlError, Type, Value, quote_identifier};
 
 use super::keys::{Key, keys};
 use super::objects::{RelationInfo, SCHEMAS, relations};
-use super::{number, text, type_names};
+use super::{number, text, type_functions, type_names};
 use crate::environment::{Context, overloads};
 use crate::system::PUBLIC;
 
-/// The id of `array_in`, by which drivers recognise an array type.
-pub(super) const ARRAY_IN: i64 = 750;
 const OID: Type = BigInt;
 /// The most bytes in a value of PostgreSQL's type `name`.
 const NAME_BYTES: usize = 63;
@@ -212,9 +210,7 @@ fn names(kind: &str, context: &Context) -> Result<Option<Names>, SqlError> {
         }
         "regtype" => type_names::spellings(),
         "regnamespace" => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
-        "regproc" => ["array_in", "pg_catalog.array_in"]
-            .map(|name| (ARRAY_IN, name.to_owned()))
-            .into(),
+        "regproc" => type_functions::spellings(),
         _ => return Ok(None),
     }))
 }

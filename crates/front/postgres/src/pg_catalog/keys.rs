@@ -39,7 +39,7 @@ pub(super) const TABLES: &[CatalogTable] = &[
         columns: "indexrelid:oid indrelid:oid indnatts:int2 indnkeyatts:int2 indisunique:bool=t
             indnullsnotdistinct:bool indisprimary:bool=t indisexclusion:bool indimmediate:bool=t
             indisclustered:bool indisvalid:bool=t indisready:bool=t indislive:bool=t
-            indisreplident:bool indkey:int2[] indcollation:oid[] indclass:oid[] indoption:int2[]
+            indisreplident:bool indkey:int2vector indcollation:oid[] indclass:oid[] indoption:int2[]
             indexprs indpred",
         entries: |objects| {
             each_key(objects, |key| {

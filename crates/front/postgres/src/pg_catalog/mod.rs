@@ -13,9 +13,10 @@ mod information_schema;
 mod keys;
 mod objects;
 mod tables;
+mod type_functions;
 mod type_names;
 
-use skewproof_query::{Catalog, Column, Element, Row, Type, Value};
+use skewproof_query::{Catalog, Column, Declared, Element, Row, Type, Value};
 
 pub(crate) use self::functions::functions;
 use self::objects::Objects;
@@ -58,13 +59,32 @@ pub(crate) fn table(qualified: &str) -> Option<&'static CatalogTable> {
 
 impl CatalogTable {
     pub fn columns(&self) -> Vec<Column> {
-        let column = |(name, ty, _): (&str, Type, Value)| Column {
+        let column = |(index, (name, ty, _)): (usize, (&str, Type, Value))| Column {
             name: name.to_owned(),
             ty,
             nullable: true,
-            declared: skewproof_query::Declared::Nothing,
+            declared: match self.written_type(index) {
+                Some("name") => Declared::Name,
+                Some("int2vector") => Declared::Vector,
+                _ => Declared::Nothing,
+            },
         };
-        self.declarations().map(column).collect()
+        self.declarations().enumerate().map(column).collect()
+    }
+
+    /// The type of id in a column, if that is printed as a name.
+    pub fn id_type(&self, column: usize) -> Option<&'static str> {
+        self.written_type(column).filter(|ty| ty.starts_with("reg"))
+    }
+
+    fn written_type(&self, column: usize) -> Option<&'static str> {
+        Some(
+            self.columns
+                .split_whitespace()
+                .nth(column)?
+                .split_once(':')?
+                .1,
+        )
     }
 
     pub fn rows(&self, catalog: Option<&Catalog>, settings: &Settings) -> Vec<Row> {
@@ -91,14 +111,15 @@ impl CatalogTable {
                 .map_or((rest, None), |(a, b)| (a, Some(b)));
             let (ty, zero) = match ty {
                 "bool" => (Type::Boolean, Some("f")),
-                "oid" => (Type::BigInt, Some("0")),
+                "oid" | "regproc" => (Type::BigInt, Some("0")),
                 "int2" => (Type::SmallInt, Some("0")),
                 "int4" => (Type::Int, None),
                 "int8" => (Type::BigInt, None),
                 "float" => (Type::Double, None),
                 "timestamptz" => (Type::TimestampTz, None),
                 "oid[]" => (Type::Array(Element::BigInt), None),
-                "int2[]" => (Type::Array(Element::SmallInt), None),
+                "name" => (Type::Text, None),
+                "int2[]" | "int2vector" => (Type::Array(Element::SmallInt), None),
                 "text[]" => (Type::Array(Element::Text), None),
                 other => {
                     debug_assert_eq!(other, "text");

@@ -4,7 +4,7 @@ use skewproof_query::{Type, Value};
 
 use super::keys::{Key, keys};
 use super::objects::{OWNER, Objects, RelationInfo, SCHEMAS, schema_oid, type_oid, types};
-use super::{CatalogTable, Entry, number, text};
+use super::{CatalogTable, Entry, number, text, type_functions};
 use crate::system::DATABASE;
 use crate::wire::{modifier_of, type_layout};
 
@@ -36,7 +36,8 @@ pub(super) const TABLES: &[CatalogTable] = &[
     },
     CatalogTable {
         name: "pg_catalog.pg_attribute",
-        columns: "attrelid:oid attname atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2
+        columns:
+            "attrelid:oid attname:name atttypid:oid attstattarget:int4=-1 attlen:int2 attnum:int2
             attndims:int4=0 attcacheoff:int4=-1 atttypmod:int4 attbyval:bool attalign:text=i
             attstorage:text=p attcompression:text= attnotnull:bool atthasdef:bool
             atthasmissing:bool attidentity:text= attgenerated:text= attisdropped:bool
@@ -48,8 +49,8 @@ pub(super) const TABLES: &[CatalogTable] = &[
         name: "pg_catalog.pg_type",
         columns: "oid:oid typname typnamespace:oid=11 typowner:oid=10 typlen:int2=-1 typbyval:bool
             typtype:text=b typcategory:text=S typispreferred:bool typisdefined:bool=t
-            typdelim:text=, typrelid:oid typelem:oid typarray:oid typinput:oid typoutput:oid
-            typreceive:oid typsend:oid typalign:text=i typstorage:text=p typnotnull:bool
+            typdelim:text=, typrelid:oid typelem:oid typarray:oid typinput:regproc typoutput:regproc
+            typreceive:regproc typsend:regproc typalign:text=i typstorage:text=p typnotnull:bool
             typbasetype:oid typtypmod:int4=-1 typndims:int4=0 typcollation:oid typdefault
             typacl:text[]",
         entries: type_entries,
@@ -108,6 +109,20 @@ pub(super) const TABLES: &[CatalogTable] = &[
         entries: |objects| {
             let entry = |(name, value)| vec![("name", text(name)), ("setting", text(value))];
             objects.settings.all().map(entry).collect()
+        },
+    },
+    CatalogTable {
+        name: "pg_catalog.pg_cursors",
+        columns: "name statement is_holdable:bool is_binary:bool is_scrollable:bool
+            creation_time:timestamptz",
+        entries: |objects| {
+            objects.settings.cursors.each(|cursor| {
+                vec![
+                    ("name", text(&cursor.name)),
+                    ("is_holdable", Value::Boolean(cursor.is_holdable)),
+                    ("creation_time", Value::TimestampTz(cursor.created_micros)),
+                ]
+            })
         },
     },
     CatalogTable {
@@ -174,6 +189,8 @@ fn attributes(objects: &Objects) -> Vec<Entry> {
 fn type_entries(_: &Objects) -> Vec<Entry> {
     let entries = types().map(|info| {
         let mut entry = vec![("oid", number(info.oid)), ("typname", text(&info.name))];
+        let functions = type_functions::of(info.oid).map(|(oid, _)| number(oid));
+        entry.extend(type_functions::COLUMNS.into_iter().zip(functions));
         let Some(ty) = info.ty else { return entry };
         let category = match ty {
             Type::Boolean => "B",
@@ -184,20 +201,11 @@ fn type_entries(_: &Objects) -> Vec<Entry> {
             _ if ty.is_number() => "N",
             _ => "D",
         };
-        let is_array = ty.element().is_some();
         entry.extend([
             ("typlen", number(type_layout(ty).1)),
             ("typcategory", text(category)),
             ("typelem", number(ty.element().map_or(0, type_oid))),
             ("typarray", number(ty.array().map_or(0, type_oid))),
-            (
-                "typinput",
-                number(if is_array {
-                    super::functions::ARRAY_IN
-                } else {
-                    0
-                }),
-            ),
             ("typcollation", collation_of(ty)),
         ]);
         entry

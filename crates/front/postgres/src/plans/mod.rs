@@ -1,21 +1,19 @@
 //! Remembers the plans of reads, so that one which comes again is neither parsed nor bound.
 //!
-//! A plan is filed under the [shape] of its text and its constants, less those that are
-//! [holes]. It is used only under the catalog, the search path and the time zone that it was
+//! A plan is filed under the [shape] of its text and its constants, less those that have
+//! [slots](plan_with_slots). It is used only under the catalog, the search path and the time zone that it was
 //! made under, and is remembered only if its binding asked the session for nothing else.
 
-mod holes;
 mod shape;
 
-use std::collections::HashMap;
-use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
 
+use skewproof_hash::Map;
 use skewproof_net::lock;
-use skewproof_query::plan::{Plan, Query, Source};
-use skewproof_query::{Catalog, Expr, Selection};
+use skewproof_query::plan::{Environment, Plan, Query, Source};
+use skewproof_query::{Catalog, Expr, Selection, SessionZone};
 use skewproof_serve::values_bytes;
-use skewproof_sql::ast;
+use skewproof_sql::{Filling, ast, plan_with_slots};
 
 pub(crate) use self::shape::Shaped;
 use crate::settings::Settings;
@@ -84,19 +82,80 @@ impl Planned {
     }
 }
 
+/// All that a plan depends on, besides its statement.
+pub(crate) struct Setting<'a> {
+    catalog: &'a Arc<Catalog>,
+    zone: SessionZone,
+    /// The zone's name, the style of intervals, and the search path.
+    chosen: [&'a str; 3],
+}
+
+impl<'a> Setting<'a> {
+    pub fn new(catalog: &'a Arc<Catalog>, settings: &'a Settings) -> Self {
+        let usual = [
+            ("timezone", "UTC"),
+            ("intervalstyle", "postgres"),
+            ("search_path", "public"),
+        ];
+        Self {
+            catalog,
+            zone: settings.zone(),
+            chosen: usual.map(|(name, usual)| settings.chosen(name).unwrap_or(usual)),
+        }
+    }
+
+    /// What tells apart the plans of one shape, given which of its constants are free.
+    fn variant(&self, shaped: &Shaped, free: &[bool]) -> String {
+        let all = shaped.constants.iter().enumerate();
+        let fixed = all.filter(|(at, _)| free.get(*at) != Some(&true));
+        let texts = self
+            .chosen
+            .into_iter()
+            .chain(fixed.map(|(_, it)| it.text.as_str()));
+        let mut variant = String::with_capacity(64);
+        variant.extend(texts.flat_map(|text| [text, "\0"]));
+        variant
+    }
+}
+
+impl Shaped {
+    /// The plan of its `query` with slots, and which of its constants those leave free.
+    pub fn plan(
+        &self,
+        environment: &dyn Environment,
+        query: &ast::Query,
+    ) -> Option<(Query, Vec<bool>)> {
+        plan_with_slots(environment, (query, &self.sql), &self.constants)
+    }
+
+    /// A plan of this shape, with these constants in its slots.
+    pub fn fill(&self, planned: &Planned, zone: &SessionZone) -> Option<Planned> {
+        let filling = Filling {
+            constants: &self.constants,
+            zone,
+        };
+        Some(match planned {
+            Planned::Rows(selection) => Planned::Rows(filling.selection(selection)?.into()),
+            Planned::Query(query) => Planned::Query(filling.query(query)?.into()),
+        })
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct Plans(Mutex<Inner>);
 
 #[derive(Default)]
 struct Inner {
     catalog: Weak<Catalog>,
-    by_shape: HashMap<String, OfShape>,
+    by_shape: Map<String, OfShape>,
     bytes: usize,
 }
 
+#[derive(Default)]
 struct OfShape {
-    holes: Range<usize>,
-    plans: HashMap<String, Planned>,
+    /// It is empty if the plans have no slots.
+    free: Vec<bool>,
+    plans: Map<String, Planned>,
 }
 
 impl Plans {
@@ -105,77 +164,50 @@ impl Plans {
         lock(&self.0).by_shape.contains_key(&shaped.shape)
     }
 
-    pub fn find(
-        &self,
-        shaped: &Shaped,
-        catalog: &Arc<Catalog>,
-        settings: &Settings,
-    ) -> Option<Planned> {
+    pub fn find(&self, shaped: &Shaped, setting: &Setting<'_>) -> Option<Planned> {
         let inner = lock(&self.0);
         let known = (inner.by_shape.get(&shaped.shape))
-            .filter(|_| inner.catalog.as_ptr() == Arc::as_ptr(catalog))?;
-        let holes = known.holes.clone();
-        let planned = known.plans.get(&variant(shaped, &holes, settings))?.clone();
-        drop(inner);
-        match planned {
-            Planned::Rows(selection) if !holes.is_empty() => {
-                let filled = holes::fill(&selection, &shaped.constants[holes], &settings.zone())?;
-                Some(Planned::Rows(filled.into()))
-            }
-            whole => Some(whole),
+            .filter(|_| inner.catalog.as_ptr() == Arc::as_ptr(setting.catalog))?;
+        let planned = known
+            .plans
+            .get(&setting.variant(shaped, &known.free))?
+            .clone();
+        if known.free.is_empty() {
+            return Some(planned);
         }
+        drop(inner);
+        shaped.fill(&planned, &setting.zone)
     }
 
-    /// Notes the plan of `query`, whose text `shaped` was made from.
+    /// Notes a plan of `shaped`. `free` is what [`Shaped::plan`] gave with it, or else is empty.
     pub fn learn(
         &self,
-        (query, shaped): (&ast::Query, &Shaped),
+        shaped: &Shaped,
         planned: &Planned,
-        catalog: &Arc<Catalog>,
-        settings: &Settings,
+        free: Vec<bool>,
+        setting: &Setting<'_>,
     ) {
-        let holes = match planned {
-            Planned::Rows(selection) => holes::find(query, shaped, selection, &settings.zone()),
-            Planned::Query(_) => None,
-        };
-        let holes = holes.unwrap_or_default();
-        let variant = variant(shaped, &holes, settings);
+        let variant = setting.variant(shaped, &free);
         let bytes = planned.bytes() + shaped.shape.len() + variant.len();
         if bytes > MAX_PLAN_BYTES {
             return;
         }
         let mut inner = lock(&self.0);
-        if inner.bytes > MAX_BYTES || inner.catalog.as_ptr() != Arc::as_ptr(catalog) {
+        if inner.bytes > MAX_BYTES || inner.catalog.as_ptr() != Arc::as_ptr(setting.catalog) {
             *inner = Inner {
-                catalog: Arc::downgrade(catalog),
+                catalog: Arc::downgrade(setting.catalog),
                 ..Inner::default()
             };
         }
         inner.bytes += bytes;
-        let new = || OfShape {
-            holes: holes.clone(),
-            plans: HashMap::new(),
-        };
-        let known = inner
-            .by_shape
-            .entry(shaped.shape.clone())
-            .or_insert_with(new);
-        if known.holes.len() < holes.len() {
-            *known = new();
+        let known = inner.by_shape.entry(shaped.shape.clone()).or_default();
+        let generality = |free: &[bool]| (free.iter().filter(|it| **it).count(), free.len());
+        if generality(&known.free) < generality(&free) {
+            known.plans.clear();
+            known.free.clone_from(&free);
         }
-        if known.holes == holes {
+        if known.free == free {
             known.plans.insert(variant, planned.clone());
         }
     }
-}
-
-/// All that a plan depends on, besides its shape, its holes and the catalog.
-fn variant(shaped: &Shaped, holes: &Range<usize>, settings: &Settings) -> String {
-    let fixed = shaped.constants[..holes.start]
-        .iter()
-        .chain(&shaped.constants[holes.end..]);
-    let chosen = [("timezone", "UTC"), ("search_path", "public")]
-        .map(|(name, usual)| settings.chosen(name).unwrap_or(usual));
-    let texts = chosen.into_iter().chain(fixed.map(|it| it.text.as_str()));
-    texts.flat_map(|text| [text, "\0"]).collect()
 }

@@ -4,49 +4,18 @@
 //! escape, a dollar quote, a prefix before a quote, or a second statement.
 
 use std::fmt::Write;
+use std::sync::Arc;
 
-use skewproof_query::{SessionZone, Type, Value};
+use skewproof_sql::{Constant, ConstantKind as Kind};
 
 use crate::parameter::Parameter;
 
 const MAX_TEXT_BYTES: usize = 2 << 10;
 
-/// A number, a quoted text or a parameter.
-#[derive(Clone, Debug)]
-pub(super) struct Constant {
-    pub text: String,
-    kind: Kind,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Kind {
-    Number,
-    Quoted,
-    Typed(Type),
-}
-
-impl Constant {
-    /// What it stands for where it is compared with a column of type `ty`, if that is plain.
-    pub fn beside(&self, ty: Type, zone: &SessionZone) -> Option<Value> {
-        let is_plain = match self.kind {
-            Kind::Number => ty.is_integer() || ty == Type::Double,
-            Kind::Typed(own) if own.is_integer() && ty.is_integer() => {
-                Value::parse(&self.text, own).is_ok()
-            }
-            Kind::Typed(own) if own != ty => false,
-            Kind::Quoted | Kind::Typed(_) => {
-                ty.is_integer()
-                    || ty.is_time()
-                    || matches!(ty, Type::Double | Type::Text | Type::Uuid | Type::Boolean)
-            }
-        };
-        is_plain.then(|| zone.parse(&self.text, ty).ok())?
-    }
-}
-
 /// See the [module's documentation](self).
 #[derive(Clone, Debug)]
 pub(crate) struct Shaped {
+    pub sql: Arc<str>,
     /// The text, with the kind of each constant in its place, between two zero bytes.
     pub(super) shape: String,
     pub(super) constants: Vec<Constant>,
@@ -61,6 +30,7 @@ impl Shaped {
         {
             return None;
         }
+        let end = sql.len() - sql.trim_ascii_start().len() + rest.len();
         let (mut shape, mut constants) = (String::with_capacity(2 * rest.len()), Vec::new());
         let run = |text: &str, is_part: fn(u8) -> bool| {
             1 + text.bytes().skip(1).take_while(|it| is_part(*it)).count()
@@ -109,16 +79,25 @@ impl Shaped {
                     return None;
                 }
                 Some((text, kind)) => {
-                    write!(shape, "\0{kind:?}\0").ok()?;
+                    match kind {
+                        Kind::Number => shape.push_str("\0#\0"),
+                        Kind::Quoted => shape.push_str("\0'\0"),
+                        Kind::Typed(ty) => write!(shape, "\0{ty:?}\0").ok()?,
+                    }
                     constants.push(Constant {
                         text: text.into(),
                         kind,
+                        offset: end - rest.len() + usize::from(is_sign),
                     });
                 }
             }
             rest = &rest[length..];
         }
-        Some(Self { shape, constants })
+        Some(Self {
+            sql: sql.into(),
+            shape,
+            constants,
+        })
     }
 }
 

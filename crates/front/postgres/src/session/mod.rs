@@ -8,7 +8,7 @@ use skewproof_gateway::{Changes, Client, Owner, Submission};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Subscription};
-use skewproof_sql::ast;
+use skewproof_sql::{Write, ast};
 
 use self::transaction::Transaction;
 use crate::activity::{Oversight, Signals};
@@ -23,6 +23,10 @@ use crate::settings::Settings;
 use crate::write::{self, CopyIn};
 use crate::{ResultSet, Subscribing, explain, parameter};
 
+/// A statement that loses its version is run again at a later one, after pauses that double.
+const FIRST_PAUSE: std::time::Duration = std::time::Duration::from_millis(5);
+const LONGEST_PAUSE: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// What a command has for the client.
 pub(crate) enum Outcome {
     Empty,
@@ -33,6 +37,8 @@ pub(crate) enum Outcome {
     Fetched(ResultSet),
     /// A setting, whose tag counts no rows.
     Shown(ResultSet),
+    /// The rows of a RETURNING, and what comes before their number in the tag.
+    Returned(ResultSet, &'static str),
     Copy(ResultSet, CopyFormat),
     CopyIn(Box<CopyIn>),
     Changes(Vec<Column>, Subscription),
@@ -66,6 +72,8 @@ impl Session {
         rights: Rights,
         texts: Account,
     ) -> Self {
+        let mut settings = settings;
+        settings.reads_records = rights.check(skewproof_security::Action::Define).is_ok();
         let changes = client.changes(&user, author(&settings.oversight, &rights));
         Self {
             client,
@@ -82,7 +90,7 @@ impl Session {
         }
     }
 
-    /// Runs a command that has no parameters left in it.
+    /// Runs a command. Its parameters, if it has any, must have been applied to this future.
     pub async fn execute(&mut self, command: Command) -> Result<Outcome, SqlError> {
         if !matches!(
             command,
@@ -103,11 +111,16 @@ impl Session {
             Command::Show(_) | Command::Set(..) | Command::Empty => self.implicit.take(),
             _ => None,
         };
-        match self.settings.statement_timeout() {
-            Some(limit) => tokio::time::timeout(limit, self.run(command))
+        // The future for any command is large, and moving it would be a good part of a small read.
+        match (self.settings.statement_timeout(), command) {
+            (Some(limit), command) => tokio::time::timeout(limit, Box::pin(self.run(command)))
                 .await
                 .map_err(|_| self.submission.interrupted(timed_out()))?,
-            None => self.run(command).await,
+            (None, Command::Familiar(shaped, parameters)) => self
+                .select_familiar(shaped, &parameters)
+                .await
+                .map(Outcome::Rows),
+            (None, command) => Box::pin(self.run(command)).await,
         }
     }
 
@@ -148,8 +161,8 @@ impl Session {
             Command::Select(query, shaped) => {
                 Outcome::Rows(self.select(query, shaped, true).await?)
             }
-            Command::Familiar(shaped, sql, parameters) => {
-                Outcome::Rows(self.select_familiar(shaped, &sql, &parameters).await?)
+            Command::Familiar(shaped, parameters) => {
+                Outcome::Rows(self.select_familiar(shaped, &parameters).await?)
             }
             Command::Gather(query) => Outcome::Rows(self.select(query, None, false).await?),
             Command::Copy(query, format) => {
@@ -168,6 +181,11 @@ impl Session {
                 text_rows(explain::COLUMN, lines)
             }
             Command::Define(sql) => Outcome::Done(self.define(sql).await?),
+            Command::Index(query) => {
+                self.allow_write()?;
+                self.reading().describe(&query, &self.settings).await?;
+                done("CREATE INDEX")
+            }
             Command::Write(statement) => self.write(&statement).await?,
             Command::CopyFrom(copy) => {
                 self.allow_write()?;
@@ -245,7 +263,7 @@ impl Session {
             &self.settings,
             &self.engine,
         );
-        writing.await.map(Outcome::Done)
+        writing.await
     }
 
     /// The columns of the rows that `command` would return, if it returns any.
@@ -257,6 +275,9 @@ impl Session {
                 let mut columns = self.reading().describe(&query, &self.settings).await?;
                 signals.describe(&mut columns);
                 columns
+            }
+            Command::Write(statement) if Write::returns_rows(&statement) => {
+                write::describe(&statement, self.changes()).await?
             }
             Command::Explain(_) => text_column(explain::COLUMN),
             Command::Drain(_) => text_column("drain"),
@@ -289,18 +310,16 @@ impl Session {
     async fn select_familiar(
         &self,
         shaped: Shaped,
-        sql: &str,
         parameters: &[Parameter],
     ) -> Result<ResultSet, SqlError> {
-        if let Some(result) = (self
-            .reading()
-            .select_again(&shaped, &self.settings, &self.engine))
-        .await?
-        {
-            return Ok(result);
+        let reading = self.reading();
+        match (reading.select_again(&shaped, &self.settings, &self.engine)).await {
+            Ok(Some(result)) => return Ok(result),
+            Err(error) if !reading.may_move_on(&error) => return Err(error),
+            _ => drop(reading),
         }
-        let mut query = parse_query(sql)?;
-        parameter::substitute(&mut query, parameters)?;
+        let mut query = parse_query(&shaped.sql)?;
+        parameter::declare(&mut query, parameters)?;
         Box::pin(self.select(query, Some(shaped), true)).await
     }
 
@@ -310,12 +329,21 @@ impl Session {
         shaped: Option<Shaped>,
         may_flow: bool,
     ) -> Result<ResultSet, SqlError> {
-        let (signals, reading) = (Signals::extract(&mut query), self.reading());
-        if may_flow && signals.is_empty() {
-            return (reading.select_flowing(&query, shaped.as_ref(), &self.settings, &self.engine))
-                .await;
-        }
-        let mut result = reading.select(&query, &self.settings, &self.engine).await?;
+        let (signals, mut pause) = (Signals::extract(&mut query), FIRST_PAUSE);
+        let (settings, engine) = (&self.settings, &self.engine);
+        let mut result = loop {
+            let reading = self.reading();
+            let result = match may_flow && signals.is_empty() {
+                true => (reading.select_flowing(&query, shaped.as_ref(), settings, engine)).await,
+                false => reading.select(&query, settings, engine).await,
+            };
+            match result {
+                Err(error) if reading.may_move_on(&error) && pause < LONGEST_PAUSE => drop(reading),
+                result => break result?,
+            }
+            tokio::time::sleep(pause).await;
+            pause *= 2;
+        };
         (signals.send(&mut result, &self.client, &self.settings.oversight)).await?;
         Ok(result)
     }
@@ -401,6 +429,7 @@ pub(crate) fn owner(name: &std::sync::Arc<str>, rights: &Rights) -> Owner {
     let quota = rights.create_views;
     Owner {
         name: name.clone(),
+        sink_to: rights.sink_to.iter().cloned().collect(),
         max_views: quota.map_or(0, |quota| quota.max_views),
         max_bytes: quota.map_or(0, |quota| u64::from(quota.max_memory_mib) << 20),
     }

@@ -23,12 +23,12 @@ use super::socket::Socket;
 use super::startup::Admitted;
 use super::{Failure, copy, copy_in, report, values};
 use crate::activity::Oversight;
-use crate::command::Command;
+use crate::command::{Command, SavepointCommand};
 use crate::engine::Engine;
 use crate::error::timed_out;
 use crate::plans::Shaped;
 use crate::session::{Outcome, Session};
-use crate::settings::{Settings, TIME_ZONE};
+use crate::settings::{INTERVAL_STYLE, Settings, TIME_ZONE};
 use crate::subscribe::TREE_PER_SELECTION;
 use crate::{ResultSet, tree_size};
 
@@ -38,7 +38,7 @@ const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection that is being closed has to take the reason.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
 /// The settings whose changes a client is told of. A pool passes them on to the sessions that it lends.
-const REPORTED: [&str; 2] = ["application_name", TIME_ZONE];
+const REPORTED: [&str; 3] = ["application_name", INTERVAL_STYLE, TIME_ZONE];
 
 pub(super) struct Connection {
     pub registration: Arc<Registration>,
@@ -174,6 +174,9 @@ impl Connection {
                 Err(Failure::Statement(mut error)) => {
                     self.mention_early_commit(&mut error);
                     self.session.fail_transaction();
+                    if self.session.transaction.is_none() {
+                        self.named.settle_cursors(false);
+                    }
                     self.socket.report("ERROR", &error);
                     self.socket.flush().await?;
                     skipping = true;
@@ -269,6 +272,7 @@ impl Connection {
             Some(_) => TransactionStatus::Transaction,
             None => {
                 self.named.close_portals();
+                self.named.settle_cursors(true);
                 self.session.settings.commit();
                 self.session.implicit = None;
                 TransactionStatus::Idle
@@ -291,7 +295,7 @@ impl Connection {
         self.named.deallocate(Some(""));
         let mut commands = match Shaped::of(sql, &[]) {
             Some(shaped) if self.session.knows(&shaped) => {
-                VecDeque::from([Command::Familiar(shaped, sql.into(), Vec::new())])
+                VecDeque::from([Command::Familiar(shaped, Vec::new())])
             }
             mut shaped => (Command::parse(sql)?
                 .into_iter()
@@ -305,7 +309,10 @@ impl Connection {
                 commands.shrink_to_fit();
                 self.release_tree(Some(&outcome))?;
             }
-            if let Outcome::Rows(table) | Outcome::Fetched(table) | Outcome::Shown(table) = &outcome
+            if let Outcome::Rows(table)
+            | Outcome::Fetched(table)
+            | Outcome::Shown(table)
+            | Outcome::Returned(table, _) = &outcome
             {
                 self.socket
                     .send(values::describe(&table.columns, &Formats::default()));
@@ -340,9 +347,28 @@ impl Connection {
 
     pub async fn run(&mut self, command: Command) -> Result<Outcome, SqlError> {
         match command {
-            Command::Cursor(command) => return self.run_cursor(command).await,
+            Command::Cursor(command) => return Box::pin(self.run_cursor(command)).await,
             Command::Deallocate(ref name) => self.named.deallocate(name.as_deref()),
             Command::DiscardAll => self.named = Named::default(),
+            Command::Savepoint(SavepointCommand::RollBackTo, _) => {
+                let outcome = self.run_in_session(command).await?;
+                (self.named).close_undone_cursors(&self.session.settings.cursors);
+                return Ok(outcome);
+            }
+            Command::Index(_) => {
+                let outcome = self.run_in_session(command).await?;
+                let why = "no index was made: rows are found by their key, or by a scan";
+                self.socket.report("WARNING", &SqlError::new("01000", why));
+                return Ok(outcome);
+            }
+            Command::Write(_) => {
+                let outcome = self.run_in_session(command).await?;
+                // No row is returned while the commit may yet fail.
+                if self.session.is_last && matches!(outcome, Outcome::Returned(..)) {
+                    self.session.end_implicit_transaction().await?;
+                }
+                return Ok(outcome);
+            }
             Command::Show(_) => {
                 return Ok(match self.run_in_session(command).await? {
                     Outcome::Rows(table) => Outcome::Shown(table),
@@ -357,6 +383,10 @@ impl Connection {
     pub async fn run_in_session(&mut self, command: Command) -> Result<Outcome, SqlError> {
         if matches!(command, Command::Commit | Command::Rollback) {
             self.named.close_portals();
+            let outcome = self.session.execute(command).await;
+            let has_committed = matches!(&outcome, Ok(Outcome::Done(tag)) if tag == "COMMIT");
+            self.named.settle_cursors(has_committed);
+            return outcome;
         }
         let is_read = command.is_query();
         let abandoned = async {
@@ -382,12 +412,15 @@ impl Connection {
             Outcome::Rows(table) => format!("SELECT {}", send_all(socket, table, zone).await?),
             Outcome::Fetched(table) => format!("FETCH {}", send_all(socket, table, zone).await?),
             Outcome::Shown(table) => send_all(socket, table, zone).await.map(|_| "SHOW".into())?,
+            Outcome::Returned(table, verb) => {
+                format!("{verb} {}", send_all(socket, table, zone).await?)
+            }
             Outcome::Copy(table, format) => {
                 format!("COPY {}", copy::table(socket, table, &format, zone).await?)
             }
             Outcome::CopyIn(copy) => {
                 let limit = self.session.settings.statement_timeout();
-                let copying = copy_in::receive(socket, *copy, zone);
+                let copying = Box::pin(copy_in::receive(socket, *copy, zone));
                 let rows = tokio::time::timeout(limit.unwrap_or(Duration::MAX), copying).await;
                 format!("COPY {}", rows.map_err(|_| timed_out())??)
             }

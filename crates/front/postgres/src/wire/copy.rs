@@ -1,7 +1,8 @@
-//! COPY TO STDOUT: a result, or a subscription's changes, as lines of text or CSV.
+//! COPY TO STDOUT: a result, or a subscription's changes, as lines of text or CSV, or in binary.
 
 use std::borrow::{Borrow, Cow};
 use std::fmt::Write;
+use std::sync::{Arc, Once};
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
@@ -9,12 +10,15 @@ use skewproof_query::{Column, Row, SessionZone, Value};
 use skewproof_serve::{Cursor, Subscription};
 
 use super::Failure;
+use super::copy_rows::BINARY_SIGNATURE;
+use super::frontend::Formats;
 use super::socket::{Socket, put_message};
+use super::values::write_row;
 use crate::ResultSet;
 use crate::command::CopyFormat;
 
 /// A longer update is written out by each of its readers, a little at a time.
-const MAX_SHARED_LINES: usize = 1024;
+const MAX_SHARED_LINES: u64 = 1024;
 const MAX_SHARED_BYTES: usize = 1 << 20;
 
 pub(super) async fn table(
@@ -23,6 +27,9 @@ pub(super) async fn table(
     format: &CopyFormat,
     zone: &SessionZone,
 ) -> Result<usize, Failure> {
+    if format.binary {
+        return binary_table(socket, table, zone).await;
+    }
     begin(socket, table.columns.len());
     if format.header {
         let names: Vec<Value> = table
@@ -36,6 +43,35 @@ pub(super) async fn table(
         write_line(printed(row, columns, zone), format, out)
     });
     let (count, _) = sending.await?;
+    socket.send(CopyDone::new());
+    Ok(count)
+}
+
+/// As in PostgreSQL, the header shares a message with whatever follows it. Drivers rely on that.
+async fn binary_table(
+    socket: &mut Socket,
+    mut table: ResultSet,
+    zone: &SessionZone,
+) -> Result<usize, Failure> {
+    let (width, formats) = (table.columns.len(), Formats::all_binary());
+    socket.send(CopyOutResponse::new(1, width as i16, vec![1; width]));
+    let first = Once::new();
+    let write_header = |out: &mut BytesMut| {
+        first.call_once(|| {
+            out.put_slice(BINARY_SIGNATURE);
+            // There are no flags, and there is no extension.
+            out.put_u64(0);
+        });
+    };
+    let sending = socket.send_rows(b'd', &mut table, 0..usize::MAX, |row, columns, out| {
+        write_header(out);
+        write_row(row, columns, &formats, zone, out);
+    });
+    let (count, _) = sending.await?;
+    socket.send_with(b'd', |out| {
+        write_header(out);
+        out.put_i16(-1);
+    });
     socket.send(CopyDone::new());
     Ok(count)
 }
@@ -55,29 +91,28 @@ pub(super) async fn changes(
     loop {
         socket.flush().await?;
         let mut shared = subscription.next_shared().await?;
-        let (version, changes) = (shared.version(), shared.changes());
-        let lines = || {
-            let copies = changes
-                .iter()
-                .flat_map(|change| std::iter::repeat_n(change, change.1.unsigned_abs() as usize));
-            copies.chain([&blank])
-        };
+        let version = shared.version();
+        let mut cursor = Cursor::default();
         if shares_text
-            && lines().nth(MAX_SHARED_LINES).is_none()
+            && (Arc::strong_count(&shared) > 1 || shared.text.get().is_some())
             && shared.bytes() <= MAX_SHARED_BYTES
+            && shared.copies() < MAX_SHARED_LINES
         {
             socket.send_messages(shared.text.get_or_init(|| {
                 let mut text = BytesMut::new();
-                for change in lines() {
+                let mut write = |change: &(Row, i64)| {
                     put_message(b'd', &mut text, |out| {
                         write_change(version, change, columns, zone, out)
                     });
+                };
+                while let Some(change) = cursor.next(&shared) {
+                    write(change);
                 }
+                write(&blank);
                 text.into()
             }));
             continue;
         }
-        let mut cursor = Cursor::default();
         while let Some(change) = cursor.next(&shared) {
             socket.send_with(b'd', |out| {
                 write_change(version, change, columns, zone, out)
@@ -160,6 +195,11 @@ fn write_line(
 }
 
 fn write_escaped(text: &str, delimiter: char, _null: &str, out: &mut BytesMut) {
+    // Without an early exit, this is compiled to vector instructions.
+    let is_special = |byte: u8| (byte < b' ') | (byte == b'\\') | (byte == delimiter as u8);
+    if delimiter.is_ascii() && !text.bytes().fold(false, |any, it| any | is_special(it)) {
+        return out.extend_from_slice(text.as_bytes());
+    }
     for character in text.chars() {
         match character {
             '\\' => out.put_slice(b"\\\\"),
@@ -184,8 +224,12 @@ fn write_quoted(text: &str, delimiter: char, null: &str, out: &mut BytesMut) {
     }
 }
 
+#[inline]
 fn put_char(character: char, out: &mut BytesMut) {
-    out.put_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
+    match character.is_ascii() {
+        true => out.extend_from_slice(&[character as u8]),
+        false => out.put_slice(character.encode_utf8(&mut [0; 4]).as_bytes()),
+    }
 }
 
 #[cfg(test)]

@@ -10,7 +10,7 @@ use crate::command::CopyFormat;
 const MAX_ROW_BYTES: usize = 32 << 20;
 /// No stream has this many columns, so the rest of a longer line need not be split to refuse it.
 const MAX_FIELDS: usize = i16::MAX as usize;
-const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
+pub(super) const BINARY_SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 /// A field's bytes, or `None` for NULL.
 pub(super) type Field = Option<Vec<u8>>;

@@ -1,9 +1,10 @@
 //! The extended protocol: prepared statements, and the portals that bind them to parameters.
 //!
-//! A statement keeps only its syntax tree and is planned for each execution, with the parameters
-//! in place. So a filter on `$1` uses the workers' indexes just as a filter on a constant does.
+//! A statement keeps only its syntax tree. The gateway [remembers plans](crate::plans) for all connections,
+//! and fills their slots for each execution. So a filter on `$1` uses the workers' indexes just as a filter on a constant does.
 
 use std::collections::HashMap;
+use std::pin::pin;
 use std::sync::Arc;
 
 use pgwire::messages::data::{NoData, ParameterDescription};
@@ -14,7 +15,7 @@ use pgwire::messages::response::CommandComplete;
 use skewproof_gateway::MAX_TREE_BYTES;
 use skewproof_query::{Column, SqlError};
 use skewproof_serve::Claim;
-use skewproof_sql::ast;
+use skewproof_sql::{Parameters, ast};
 
 use super::connection::{Connection, send_rows};
 use super::expected::ExpectedColumns;
@@ -23,8 +24,9 @@ use super::trees::{Bound, Parsed, parse_one};
 use super::values::{self, oid};
 use super::{Failure, report, type_lookup};
 use crate::command::{Command, CursorCommand};
+use crate::cursor_list::{CursorList, ListedCursor};
 use crate::error::protocol_violation;
-use crate::parameter::Parameter;
+use crate::parameter::{self, Parameter};
 use crate::session::{Outcome, Session};
 use crate::{ResultSet, tree_size};
 
@@ -77,10 +79,14 @@ struct Portal {
     formats: Formats,
     expected: ExpectedColumns,
     progress: Progress,
+    /// Present if DECLARE has made it.
+    listed: Option<Arc<ListedCursor>>,
+    /// Whether it is a cursor WITH HOLD whose transaction has committed.
+    is_held: bool,
 }
 
 enum Progress {
-    Waiting(Bound),
+    Waiting(Bound, Parameters),
     /// Has run, and `sent` of its rows are delivered.
     Rows {
         table: ResultSet,
@@ -92,8 +98,28 @@ enum Progress {
 }
 
 impl Named {
+    pub fn close_all_cursors(&mut self) {
+        self.portals.retain(|name, _| name.is_empty());
+    }
+
+    /// Keeps the transaction's cursors WITH HOLD for good if it `has_committed`, and otherwise closes them.
+    pub fn settle_cursors(&mut self, has_committed: bool) {
+        self.portals.retain(|_, portal| {
+            portal.is_held |= has_committed && portal.is_holdable();
+            portal.is_held || !portal.is_holdable()
+        });
+    }
+
+    /// Closes the cursors that a ROLLBACK TO has undone, since their rows may show undone writes.
+    pub fn close_undone_cursors(&mut self, list: &CursorList) {
+        self.portals.retain(|_, portal| {
+            portal.is_held || !portal.listed.as_ref().is_some_and(|it| list.is_undone(it))
+        });
+    }
+
+    /// Closes those that end with their transaction, however that ends.
     pub fn close_portals(&mut self) {
-        self.portals.clear();
+        self.portals.retain(|_, portal| portal.is_holdable());
         if self.statements.get("").is_some_and(|it| it.is_spent) {
             self.deallocate(Some(""));
         }
@@ -116,7 +142,7 @@ impl Named {
                 self.statements.get(name).map(|it| it.tree_bytes)
             }
             Message::Describe(Target::Portal(portal)) | Message::Execute { portal, .. } => {
-                let is_waiting = |it: &&Portal| matches!(it.progress, Progress::Waiting(_));
+                let is_waiting = |it: &&Portal| matches!(it.progress, Progress::Waiting(..));
                 self.portals
                     .get(portal)
                     .filter(is_waiting)
@@ -129,10 +155,11 @@ impl Named {
 
     pub fn open_cursor(
         &mut self,
-        name: String,
+        listed: Arc<ListedCursor>,
         table: ResultSet,
         memory: Claim,
     ) -> Result<(), SqlError> {
+        let name = listed.name.clone();
         if name.is_empty() || self.portals.contains_key(&name) {
             return Err(SqlError::new(
                 "42P03",
@@ -151,19 +178,12 @@ impl Named {
                 sent: 0,
                 verb: "SELECT",
             },
+            listed: Some(listed),
+            is_held: false,
         };
         admit(&mut self.portals, name, portal, PORTAL_LIMIT, |kept| {
             kept.sql_bytes
         })
-    }
-
-    /// Takes up to `count` of a cursor's next rows.
-    pub fn fetch(&mut self, name: &str, count: usize) -> Result<ResultSet, SqlError> {
-        let (table, sent) = self.cursor(name)?;
-        let next = table.rows[*sent..].iter_mut().take(count);
-        let rows: Vec<_> = next.map(std::mem::take).collect();
-        *sent += rows.len();
-        Ok(ResultSet::uncounted(table.columns.clone(), rows))
     }
 
     pub fn close_cursor(&mut self, name: &str) -> Result<(), SqlError> {
@@ -174,7 +194,7 @@ impl Named {
     }
 
     /// A cursor's result, and how many of its rows have been delivered.
-    fn cursor(&mut self, name: &str) -> Result<(&mut ResultSet, &mut usize), SqlError> {
+    pub fn cursor(&mut self, name: &str) -> Result<(&mut ResultSet, &mut usize), SqlError> {
         match self
             .portals
             .get_mut(name)
@@ -197,6 +217,12 @@ impl Named {
     fn portal(&mut self, name: &str) -> Result<&mut Portal, SqlError> {
         let missing = || SqlError::new("34000", format!("portal \"{name}\" does not exist"));
         self.portals.get_mut(name).ok_or_else(missing)
+    }
+}
+
+impl Portal {
+    fn is_holdable(&self) -> bool {
+        self.listed.as_ref().is_some_and(|it| it.is_holdable)
     }
 }
 
@@ -352,11 +378,10 @@ impl Connection {
             let binary = bind.argument_formats.is_binary(at);
             prepared.read(at, bind.arguments[at].as_deref(), binary)
         });
-        let bound = (prepared.parsed).bind(
-            parameters.collect::<Result<_, _>>()?,
-            prepared.copied_bytes(&bind),
-            &self.session,
-        )?;
+        let parameters = parameters.collect::<Result<Vec<_>, _>>()?;
+        // A definition uses none, so that it cannot come to depend on one.
+        let values = parameter::values(&parameters[..prepared.uses.len()]);
+        let bound = prepared.parsed.bind(parameters, &self.session)?;
         let arguments = bind.arguments.iter().flatten();
         let own_bytes = bind.portal.len() + arguments.map(|value| value.len()).sum::<usize>();
         let kept_bytes = ENTRY_BYTES + own_bytes + given * size_of::<Parameter>();
@@ -369,7 +394,9 @@ impl Connection {
             memory: self.room_to_keep(kept_bytes).await?,
             formats: bind.result_formats,
             expected,
-            progress: Progress::Waiting(bound),
+            progress: Progress::Waiting(bound, values),
+            listed: None,
+            is_held: false,
         };
         admit(
             &mut self.named.portals,
@@ -405,9 +432,11 @@ impl Connection {
         let prepared = self.named.statement(name)?;
         prepared.settle_types(&self.session).await?;
         let nulls = (0..prepared.oids.len()).map(|at| prepared.read(at, None, false));
-        let command = (prepared.parsed.command()?.into_owned())
-            .with(&nulls.collect::<Result<Vec<_>, _>>()?)?;
-        let columns = self.describe_command(command).await?;
+        let nulls = nulls.collect::<Result<Vec<_>, _>>()?;
+        let command = prepared.parsed.command()?.into_owned().with(&nulls)?;
+        let columns = self
+            .describe_command(command, parameter::values(&nulls))
+            .await?;
         let prepared = self.named.statement(name)?;
         prepared.expected.describe_statement(columns.as_deref());
         self.socket
@@ -418,6 +447,7 @@ impl Connection {
     async fn describe_command(
         &mut self,
         command: Command,
+        values: Parameters,
     ) -> Result<Option<Vec<Column>>, SqlError> {
         match command {
             Command::Cursor(CursorCommand::Fetch { name, .. }) => {
@@ -425,22 +455,30 @@ impl Connection {
                 Ok(cursor.map(|(table, _)| table.columns.clone()))
             }
             Command::Cursor(_) => Ok(None),
-            other => self.session.describe(other).await,
+            other => {
+                values
+                    .apply_to(Box::pin(self.session.describe(other)).as_mut())
+                    .await
+            }
         }
+    }
+
+    /// Runs the portal with this name, if there is one, and it is a query that has yet to run.
+    pub async fn start_query(&mut self, name: &str) -> Result<(), SqlError> {
+        let progress = self.named.portals.get(name).map(|it| &it.progress);
+        if matches!(progress, Some(Progress::Waiting(bound, _)) if bound.is_select()) {
+            self.start(name).await?;
+        }
+        Ok(())
     }
 
     async fn describe_portal(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         // An Execute almost always follows, so running a query now saves planning it twice.
-        if matches!(
-            &self.named.portal(name)?.progress,
-            Progress::Waiting(bound) if bound.is_select()
-        ) {
-            self.start(name).await?;
-        }
+        self.start_query(name).await?;
         match &self.named.portal(name)?.progress {
-            Progress::Waiting(bound) => {
-                let command = bound.to_command()?;
-                self.describe_command(command).await
+            Progress::Waiting(bound, values) => {
+                let (command, values) = (bound.to_command()?, values.clone());
+                self.describe_command(command, values).await
             }
             Progress::Rows { table, .. } => Ok(Some(table.columns.clone())),
             Progress::Finished => Ok(None),
@@ -450,8 +488,8 @@ impl Connection {
     /// Runs a portal's command if it has not run. Rows stay in the portal; anything else is returned.
     async fn start(&mut self, name: &str) -> Result<Option<Outcome>, SqlError> {
         let portal = self.named.portal(name)?;
-        let command = match std::mem::replace(&mut portal.progress, Progress::Finished) {
-            Progress::Waiting(bound) => bound.into_command()?,
+        let (command, values) = match std::mem::replace(&mut portal.progress, Progress::Finished) {
+            Progress::Waiting(bound, values) => (bound.into_command()?, values),
             started => {
                 portal.progress = started;
                 return Ok(None);
@@ -463,10 +501,12 @@ impl Connection {
         // A Sync that comes before the rows of a COPY is ignored.
         self.session.is_last =
             self.socket.is_sync_next() && matches!(command, Command::Define(_) | Command::Write(_));
-        let (table, verb) = match self.run(command).await? {
+        let outcome = values.apply_to(pin!(self.run(command))).await?;
+        let (table, verb) = match outcome {
             Outcome::Rows(table) => (table, "SELECT"),
             Outcome::Fetched(table) => (table, "FETCH"),
             Outcome::Shown(table) => (table, "SHOW"),
+            Outcome::Returned(table, verb) => (table, verb),
             other => return Ok(Some(other)),
         };
         self.named.portal(name)?.progress = Progress::Rows {

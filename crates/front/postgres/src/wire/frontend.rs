@@ -39,6 +39,10 @@ pub(super) enum Target {
 pub(super) struct Formats(Vec<bool>);
 
 impl Formats {
+    pub fn all_binary() -> Self {
+        Self(vec![true])
+    }
+
     pub fn is_binary(&self, position: usize) -> bool {
         match self.0.as_slice() {
             [all] => *all,

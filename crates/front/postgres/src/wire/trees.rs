@@ -18,8 +18,6 @@ use crate::session::Session;
 const MAX_TEXT_BYTES: usize = 4 << 20;
 /// The tree of the shortest statement takes as much as that of so much more text.
 const BASE_BYTES: usize = 32;
-/// A parameter takes only its own length in a tree, so it counts as this many times less text.
-const TREE_PER_TEXT: usize = 100;
 
 static STATEMENTS: AtomicUsize = AtomicUsize::new(0);
 /// Most portals are run at once, so they do not compete with statements that drivers keep for good.
@@ -68,21 +66,12 @@ impl Parsed {
         }
     }
 
-    /// `copied_bytes` is the length of the parameters, counting each use.
-    pub fn bind(
-        &self,
-        parameters: Vec<Parameter>,
-        copied_bytes: usize,
-        session: &Session,
-    ) -> Result<Bound, SqlError> {
+    pub fn bind(&self, parameters: Vec<Parameter>, session: &Session) -> Result<Bound, SqlError> {
         let command = match Shaped::of(&self.sql, &parameters) {
-            Some(shaped) if session.knows(&shaped) => {
-                Command::Familiar(shaped, self.sql.clone(), parameters.clone())
-            }
+            Some(shaped) if session.knows(&shaped) => Command::Familiar(shaped, parameters.clone()),
             shaped => (self.command()?.into_owned().with(&parameters)?).shaped(shaped),
         };
-        let text_bytes = self.sql.len() + copied_bytes / TREE_PER_TEXT;
-        Ok(Bound(match Room::take(&PORTALS, text_bytes) {
+        Ok(Bound(match Room::take(&PORTALS, self.sql.len()) {
             Some(room) => Form::Tree {
                 command,
                 _room: room,

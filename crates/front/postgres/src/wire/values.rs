@@ -4,7 +4,7 @@ use std::fmt::Write;
 
 use bytes::{Buf, BufMut, BytesMut};
 use pgwire::messages::data::{FieldDescription, RowDescription};
-use skewproof_query::{Column, Element, Interval, SessionZone, SqlError, Type, Value};
+use skewproof_query::{Column, Declared, Element, Interval, SessionZone, SqlError, Type, Value};
 
 use super::frontend::{Formats, utf8};
 use super::numeric;
@@ -24,6 +24,7 @@ pub(super) mod oid {
     pub const NAME: u32 = 19;
     pub const INT8: u32 = 20;
     pub const INT2: u32 = 21;
+    pub const INT2_VECTOR: u32 = 22;
     pub const INT4: u32 = 23;
     pub const TEXT: u32 = 25;
     pub const OID: u32 = 26;
@@ -135,6 +136,12 @@ pub(crate) fn modifier_of(ty: Type) -> i32 {
 pub(super) fn describe(columns: &[Column], formats: &Formats) -> RowDescription {
     let fields = columns.iter().enumerate().map(|(position, column)| {
         let (oid, size) = type_layout(column.ty);
+        // Some drivers parse these from their text, and fail if they get a list.
+        let oid = match (column.declared, column.ty) {
+            (Declared::Name, Type::Array(Element::Text)) => oid::NAME_ARRAY,
+            (Declared::Vector, Type::Array(Element::SmallInt)) => oid::INT2_VECTOR,
+            _ => oid,
+        };
         let modifier = modifier_of(column.ty);
         let format = formats.is_binary(position).into();
         FieldDescription::new(
@@ -162,6 +169,10 @@ pub(super) fn write_row(
     for (position, (value, column)) in row.iter().zip(columns).enumerate() {
         match formats.is_binary(position) {
             true => write_field(value, column.ty, true, out),
+            false if let (Declared::Vector, Value::Array(items)) = (column.declared, value) => {
+                let text = Vec::from_iter(items.iter().map(Value::to_string)).join(" ");
+                write_field(&text.as_str().into(), Type::Text, false, out);
+            }
             false => write_field(&zone.printed(value, column.ty), column.ty, false, out),
         }
     }

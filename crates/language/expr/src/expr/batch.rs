@@ -6,19 +6,22 @@
 
 use std::sync::Arc;
 
-use arrow::array::{
-    Array, ArrayRef, AsArray, BooleanArray, Datum, Decimal128Array, RecordBatch, new_null_array,
-};
-use arrow::compute::kernels::{boolean, cmp, numeric, zip::zip};
-use arrow::compute::{binary, cast, like, try_binary};
-use arrow::datatypes::{
-    DataType, Decimal128Type, Float64Type, Int32Type, TimestampMicrosecondType,
-};
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, RecordBatch, new_null_array};
+use arrow::compute::kernels::{boolean, zip::zip};
+use arrow::compute::{cast, like};
+use arrow::datatypes::{Decimal128Type, Int32Type, TimestampMicrosecondType};
 use arrow::error::ArrowError;
 
-use super::{Arithmetic, Comparison, Expr, MathFunction, Operator, TextFunction, cost, membership};
-use crate::value::canonical;
-use crate::{MAX_PRECISION, SqlError, Type, Value, to_array};
+use super::batch_numbers::{arithmetic, as_decimals, compare};
+use super::{
+    Comparison, Expr, MathFunction, Operator, TextFunction, batch_text, batch_time, cost,
+    membership,
+};
+use crate::{SqlError, Type, Value, to_array};
+
+/// An evaluator remembers the results of this many calls, each of at most this many bytes.
+const REMEMBERED_CALLS: usize = 32;
+const REMEMBERED_BYTES: usize = 1 << 20;
 
 /// An expression's result for each row of a batch.
 #[derive(Clone, Debug)]
@@ -32,22 +35,56 @@ pub struct Evaluated {
 impl Expr {
     /// What [`Expr::eval`] gives for each row. A bare column is not copied.
     pub fn eval_batch(&self, batch: &RecordBatch) -> Evaluated {
-        match attempt(self, batch).and_then(|result| result.spread(batch.num_rows())) {
+        BatchEvaluator::new(batch).eval(self)
+    }
+}
+
+/// Evaluates several expressions on one batch. A call that they have in common is computed once.
+pub struct BatchEvaluator<'a> {
+    batch: &'a RecordBatch,
+    known: Vec<(&'a Expr, Operand)>,
+}
+
+impl<'a> BatchEvaluator<'a> {
+    /// One that has computed nothing yet.
+    pub fn new(batch: &'a RecordBatch) -> Self {
+        let known = Vec::new();
+        Self { batch, known }
+    }
+
+    /// See [`Expr::eval_batch`].
+    pub fn eval(&mut self, expr: &'a Expr) -> Evaluated {
+        let (columns, rows) = (self.batch.columns(), self.batch.num_rows());
+        match self.attempt(expr).and_then(|result| result.spread(rows)) {
             Some(values) => Evaluated {
                 values,
                 failures: Vec::new(),
             },
-            None => row_by_row(self, batch.columns(), batch.num_rows()),
+            None => row_by_row(expr, columns, rows),
         }
+    }
+
+    fn attempt(&mut self, expr: &'a Expr) -> Option<Operand> {
+        if let Some((_, result)) = self.known.iter().find(|(known, _)| *known == expr) {
+            return Some(result.clone());
+        }
+        let result = compute(expr, self)?;
+        if matches!(expr, Expr::Call(..))
+            && self.known.len() < REMEMBERED_CALLS
+            && result.array.get_buffer_memory_size() <= REMEMBERED_BYTES
+        {
+            self.known.push((expr, result.clone()));
+        }
+        Some(result)
     }
 }
 
 /// A value for each row, or one value for them all.
 #[derive(Clone)]
-struct Operand {
-    array: ArrayRef,
-    is_constant: bool,
-    ty: Type,
+pub(super) struct Operand {
+    pub array: ArrayRef,
+    pub is_constant: bool,
+    pub ty: Type,
 }
 
 impl Datum for Operand {
@@ -57,7 +94,7 @@ impl Datum for Operand {
 }
 
 impl Operand {
-    fn spread(&self, rows: usize) -> Option<ArrayRef> {
+    pub fn spread(&self, rows: usize) -> Option<ArrayRef> {
         if !self.is_constant {
             return Some(self.array.clone());
         }
@@ -68,19 +105,16 @@ impl Operand {
         .ok()
     }
 
-    /// Arrow orders doubles by their bits, which tells -0 from 0 and one NaN from another.
-    fn comparable(&self) -> Self {
-        match self.array.as_primitive_opt::<Float64Type>() {
-            Some(doubles) => Self {
-                array: Arc::new(doubles.unary::<_, Float64Type>(canonical)),
-                ..*self
-            },
-            None => self.clone(),
-        }
+    /// Its one value, unless that is NULL.
+    pub fn constant(&self) -> Option<Value> {
+        let value = self.is_constant.then(|| Value::from_array(&self.array, 0));
+        value.filter(|it| !it.is_null())
     }
 }
 
-fn attempt(expr: &Expr, batch: &RecordBatch) -> Option<Operand> {
+fn compute<'a>(expr: &'a Expr, evaluator: &mut BatchEvaluator<'a>) -> Option<Operand> {
+    let batch = evaluator.batch;
+    let is_usable = |arg: &Expr| arg.ty().is_stored() || matches!(arg, Expr::Literal(..));
     let (ty, rows) = (expr.ty(), batch.num_rows());
     let array = match expr {
         Expr::Column(index, _) => {
@@ -101,9 +135,7 @@ fn attempt(expr: &Expr, batch: &RecordBatch) -> Option<Operand> {
         }
         Expr::Call(..) if expr.is_constant() => return None,
         // Arrow cannot compute with these values, so no array is made of them on the way.
-        Expr::Call(_, args, _)
-            if !ty.is_stored() || args.iter().any(|arg| !arg.ty().is_stored()) =>
-        {
+        Expr::Call(_, args, _) if !ty.is_stored() || !args.iter().all(is_usable) => {
             let result = row_by_row(expr, batch.columns(), rows);
             result.failures.is_empty().then_some(result.values)?
         }
@@ -111,13 +143,13 @@ fn attempt(expr: &Expr, batch: &RecordBatch) -> Option<Operand> {
             if let [sought, list @ ..] = &args[..]
                 && let Some(items) = membership::long_list(list) =>
         {
-            let sought = attempt(sought, batch)?.spread(rows)?;
+            let sought = evaluator.attempt(sought)?.spread(rows)?;
             Arc::new(membership::look_up(&sought, &items))
         }
         Expr::Call(operator, args, _) => {
             let operands: Vec<_> = args
                 .iter()
-                .map(|arg| attempt(arg, batch))
+                .map(|arg| evaluator.attempt(arg))
                 .collect::<Option<_>>()?;
             // A kernel handles about this many rows in the time that one takes by itself.
             skewproof_slice::spend(rows * args.len() / 32);
@@ -161,6 +193,27 @@ fn kernel(operator: Operator, operands: &[Operand], ty: Type, rows: usize) -> Op
             let is_plain = !written.contains('\\') && written.len() <= cost::CHEAP_SIZE;
             is_plain.then(|| like(text, pattern).ok())?
         }
+        (Operator::Text(function), _) => return batch_text::apply(function, operands, ty, rows),
+        (Operator::Time(function), _) => return batch_time::apply(function, operands, ty),
+        (Operator::Pack, _) => return super::pack::pack_columns(operands, rows),
+        (Operator::Cast, [operand]) if matches!(ty, Type::Decimal { .. }) => {
+            return as_decimals(operand, ty);
+        }
+        (Operator::Cast, [operand]) if operand.ty == Type::Date && ty.is_timestamp() => {
+            return batch_time::midnights(operand, ty);
+        }
+        (Operator::Coalesce, [choices @ .., last]) if operands.iter().all(|it| it.ty == ty) => {
+            return choices
+                .iter()
+                .try_rfold(last.spread(rows)?, |rest, choice| {
+                    zip(
+                        &boolean::is_not_null(&choice.spread(rows)?).ok()?,
+                        choice,
+                        &rest,
+                    )
+                    .ok()
+                });
+        }
         (Operator::Arithmetic(operator), [left, right]) => {
             return arithmetic(operator, left, right, ty, rows);
         }
@@ -201,108 +254,6 @@ fn reduce(
 ) -> Option<BooleanArray> {
     let first = arrays.next()??;
     arrays.try_fold(first, |result, next| combine(&result, &next?).ok())
-}
-
-fn compare(comparison: Comparison, left: &Operand, right: &Operand) -> Option<BooleanArray> {
-    let kernel = match comparison {
-        Comparison::Equal => cmp::eq,
-        Comparison::NotEqual => cmp::neq,
-        Comparison::Less => cmp::lt,
-        Comparison::LessOrEqual => cmp::lt_eq,
-        Comparison::Greater => cmp::gt,
-        Comparison::GreaterOrEqual => cmp::gt_eq,
-    };
-    kernel(&left.comparable(), &right.comparable()).ok()
-}
-
-fn arithmetic(
-    operator: Arithmetic,
-    left: &Operand,
-    right: &Operand,
-    ty: Type,
-    rows: usize,
-) -> Option<ArrayRef> {
-    // Below the cap a decimal's precision has room for any result, which is then exact.
-    let is_roomy = matches!(ty, Type::Decimal { precision, .. } if precision < MAX_PRECISION);
-    if is_roomy && let Some(result) = short_decimals(operator, left, right, ty) {
-        return Some(result);
-    }
-    if matches!(ty, Type::Int | Type::BigInt) || is_roomy {
-        let kernel = match operator {
-            Arithmetic::Add => numeric::add,
-            Arithmetic::Subtract => numeric::sub,
-            Arithmetic::Multiply => numeric::mul,
-            Arithmetic::Divide => numeric::div,
-            Arithmetic::Remainder => numeric::rem,
-        };
-        let result = kernel(left, right).ok()?;
-        return match result.as_primitive_opt::<Decimal128Type>() {
-            Some(digits) => Some(Arc::new(digits.clone().with_data_type(ty.arrow()))),
-            None => Some(result),
-        };
-    }
-    let failed = |error: SqlError| ArrowError::ComputeError(error.message);
-    let (lefts, rights) = (left.spread(rows)?, right.spread(rows)?);
-    if *lefts.data_type() == DataType::Float64 {
-        let (lefts, rights) = (
-            lefts.as_primitive_opt::<Float64Type>()?,
-            rights.as_primitive_opt::<Float64Type>()?,
-        );
-        let result = try_binary::<_, _, _, Float64Type>(lefts, rights, |a, b| {
-            operator.doubles(a, b).map_err(failed)
-        });
-        return Some(Arc::new(result.ok()?));
-    }
-    let (lefts, rights) = (
-        lefts.as_primitive_opt::<Decimal128Type>()?,
-        rights.as_primitive_opt::<Decimal128Type>()?,
-    );
-    let result = try_binary::<_, _, _, Decimal128Type>(lefts, rights, |a, b| {
-        let result = operator.short_decimals((a, left.ty.scale()), (b, right.ty.scale()));
-        result
-            .map(|(digits, _)| digits)
-            .ok_or_else(|| failed(SqlError::out_of_range(ty)))
-    });
-    Some(Arc::new(result.ok()?.with_data_type(ty.arrow())))
-}
-
-/// A sum, difference or product of decimals whose digits all fit 64 bits, and so cannot overflow
-/// 128. That spares Arrow's check of each row, which costs several times the arithmetic.
-fn short_decimals(
-    operator: Arithmetic,
-    left: &Operand,
-    right: &Operand,
-    ty: Type,
-) -> Option<ArrayRef> {
-    let [a, b] = [left, right].map(|operand| {
-        let digits = operand.array.as_primitive_opt::<Decimal128Type>()?;
-        let is_short = |all, &digits: &i128| all & (digits == i128::from(digits as i64));
-        let is_usable = !operand.is_constant || digits.is_valid(0);
-        (is_usable && digits.values().iter().fold(true, is_short)).then_some(digits)
-    });
-    let unit =
-        |operand: &Operand| 10_i64.checked_pow(ty.scale().checked_sub(operand.ty.scale())?.into());
-    let (of_a, of_b, is_product) = match operator {
-        Arithmetic::Add => (unit(left)?, unit(right)?, false),
-        Arithmetic::Subtract => (unit(left)?, -unit(right)?, false),
-        Arithmetic::Multiply if ty.scale() == left.ty.scale() + right.ty.scale() => (0, 0, true),
-        _ => return None,
-    };
-    let times = |digits: i128, by: i64| i128::from(digits as i64) * i128::from(by);
-    let apply = |a: i128, b: i128| {
-        if is_product {
-            times(a, b as i64)
-        } else {
-            times(a, of_a) + times(b, of_b)
-        }
-    };
-    let (a, b) = (a?, b?);
-    let result: Decimal128Array = match (left.is_constant, right.is_constant) {
-        (true, false) => b.unary(|b| apply(a.values()[0], b)),
-        (false, true) => a.unary(|a| apply(a, b.values()[0])),
-        _ => binary(a, b, apply).ok()?,
-    };
-    Some(Arc::new(result.with_data_type(ty.arrow())))
 }
 
 /// Applies just this operator a row at a time, to operands already computed.

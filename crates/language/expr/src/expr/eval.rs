@@ -2,18 +2,26 @@
 //!
 //! Arguments are evaluated from left to right, and the first failure is the result.
 
+use std::borrow::Cow;
+
 use super::pack::{pack, unpack, unpack_each};
 use super::sort_key::sort_key;
 use super::{Expr, Operator, TextFunction, cost, ill_typed};
 use crate::{SqlError, Type, Value};
 
 /// Handling this many bytes takes about as long as handling one row.
-const COST_OF_A_ROW: usize = 32;
+pub(super) const COST_OF_A_ROW: usize = 32;
 
 /// Where an expression reads its columns from.
 pub trait Columns {
     /// The value of the column with this index.
     fn column(&self, index: usize) -> Result<Value, SqlError>;
+
+    /// The same value, if it lies ready. That saves copying it.
+    #[inline]
+    fn lend(&self, _index: usize) -> Option<&Value> {
+        None
+    }
 
     /// Is told the cost of each step, and may end the evaluation. See [`Metered`](crate::Metered).
     /// By default the cost only counts towards the slice of time in which the evaluation runs.
@@ -25,8 +33,14 @@ pub trait Columns {
 }
 
 impl Columns for [Value] {
+    #[inline]
     fn column(&self, index: usize) -> Result<Value, SqlError> {
         self.get(index).cloned().ok_or_else(ill_typed)
+    }
+
+    #[inline]
+    fn lend(&self, index: usize) -> Option<&Value> {
+        self.get(index)
     }
 }
 
@@ -50,6 +64,18 @@ impl Expr {
         let value = self.eval_in(row)?;
         row.spend(|| cost::of_value(&value))?;
         Ok(value)
+    }
+
+    /// The same for an operator that only looks at the value.
+    #[inline]
+    fn look<'a, R: Columns + ?Sized>(&'a self, row: &'a R) -> Result<Cow<'a, Value>, SqlError> {
+        let value = match self {
+            Self::Literal(value, _) => value,
+            Self::Column(index, _) if let Some(value) = row.lend(*index) => value,
+            _ => return self.eval_and_spend(row).map(Cow::Owned),
+        };
+        row.spend(|| cost::of_value(value))?;
+        Ok(Cow::Borrowed(value))
     }
 }
 
@@ -102,7 +128,10 @@ fn call<R: Columns + ?Sized>(
                 list.iter().map(|item| item.eval_and_spend(row).map(equals)),
             )
         }
-        (Operator::Pack, _) => pack(values),
+        (Operator::Compare(_) | Operator::Unpack, [left, right]) => {
+            of_borrowed(operator, &*left.look(row)?, &*right.look(row)?, ty)
+        }
+        (Operator::Pack, _) => pack(args.iter().map(|arg| arg.look(row))),
         (Operator::NegativeZeros, _) => super::zero_signs::of_values(values),
         (Operator::Array(function), _) => {
             let values = values.collect::<Result<Vec<_>, _>>()?;
@@ -134,6 +163,26 @@ fn call<R: Columns + ?Sized>(
     }
 }
 
+/// The operators that are too common to copy their arguments for.
+#[inline]
+fn of_borrowed(
+    operator: Operator,
+    left: &Value,
+    right: &Value,
+    ty: Type,
+) -> Result<Value, SqlError> {
+    match (operator, left, right) {
+        (_, Value::Null, _) | (_, _, Value::Null) => Ok(Value::Null),
+        (Operator::Compare(comparison), ..) => {
+            Ok(Value::Boolean(comparison.holds(left.cmp(right))))
+        }
+        (Operator::Unpack, Value::Text(packed), Value::Int(index)) => {
+            unpack(packed, *index as usize, ty).ok_or_else(ill_typed)
+        }
+        _ => Err(ill_typed()),
+    }
+}
+
 /// AND, which false decides, or OR, which true decides.
 fn connective(
     decisive: bool,
@@ -157,18 +206,12 @@ fn strict(operator: Operator, values: &[Value], ty: Type) -> Result<Value, SqlEr
     }
     match (operator, values) {
         (Operator::Not, [Value::Boolean(value)]) => Ok(Value::Boolean(!value)),
-        (Operator::Compare(comparison), [left, right]) => {
-            Ok(Value::Boolean(comparison.holds(left.cmp(right))))
-        }
         (Operator::Arithmetic(arithmetic), [left, right]) => arithmetic.apply(left, right, ty),
         (Operator::Cast, [value]) => value.cast(ty),
         (Operator::JsonMember, [Value::Text(document), key]) => {
             super::json::member(document, key, ty)
         }
         (Operator::SortKey, [value]) => sort_key(value),
-        (Operator::Unpack, [Value::Text(row), Value::Int(index)]) => {
-            unpack(row, *index as usize, ty).ok_or_else(ill_typed)
-        }
         (
             Operator::UnpackEach,
             [

@@ -5,7 +5,7 @@
 
 use chrono::{Datelike, Month, NaiveDate, NaiveDateTime, Timelike};
 
-use crate::interval::MINUTE;
+use crate::interval::{DAY, MINUTE, SECOND};
 use crate::{SqlError, Value};
 
 const DAYS: [&str; 7] = [
@@ -60,6 +60,15 @@ pub(super) fn timestamp(
     })
 }
 
+/// A number of microseconds such that [`timestamp`] gives one text from each multiple to the next.
+pub(super) fn resolution(format: &str) -> i64 {
+    const HOUR: i64 = 60 * MINUTE;
+    let format = format.to_ascii_uppercase();
+    let fields = ["US", "MS", "SS", "MI", "HH", "AM", "PM"];
+    let finest = fields.iter().position(|field| format.contains(field));
+    finest.map_or(DAY, |at| [1, 1000, SECOND, MINUTE, HOUR, HOUR, HOUR][at])
+}
+
 /// Reads a time that is written in digits, exactly as [`timestamp`] would write it. PostgreSQL forgives
 /// many departures from the format, each in its own way, so all of them are refused.
 pub fn parse(text: &str, format: &str) -> Result<Value, SqlError> {
@@ -93,11 +102,10 @@ pub fn parse(text: &str, format: &str) -> Result<Value, SqlError> {
 /// The pattern that `text` starts with, and how it is written there.
 fn pattern_at(text: &str) -> Option<(&'static str, &str)> {
     PATTERNS.into_iter().find_map(|pattern| {
-        let written = text.get(..pattern.len())?;
+        let written = (text.get(..pattern.len())).filter(|it| it.eq_ignore_ascii_case(pattern))?;
         let is_spelled = written == pattern
-            || written == pattern.to_ascii_lowercase()
-            || (["Month", "Mon", "Day", "Dy"].contains(&written)
-                && written.eq_ignore_ascii_case(pattern));
+            || !written.contains(char::is_uppercase)
+            || ["Month", "Mon", "Day", "Dy"].contains(&written);
         is_spelled.then_some((pattern, written))
     })
 }

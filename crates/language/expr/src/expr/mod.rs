@@ -4,6 +4,9 @@
 //! the same failures, only faster. The binder bounds an expression's depth, so recursion is safe.
 
 mod batch;
+mod batch_numbers;
+mod batch_text;
+mod batch_time;
 mod cast;
 mod cost;
 mod eval;
@@ -38,7 +41,7 @@ use std::hash::{Hash, Hasher};
 
 use serde::{Deserialize, Serialize};
 
-pub use batch::Evaluated;
+pub use batch::{BatchEvaluator, Evaluated};
 pub use cast::is_lossless;
 pub(crate) use cost::begin_statement;
 pub use cost::contain_definition;
@@ -246,9 +249,17 @@ impl Expr {
         }
     }
 
-    /// Whether it reads no column.
+    /// Its number, if it is a [slot](Operator::Slot).
+    pub fn as_slot(&self) -> Option<usize> {
+        match self {
+            Self::Call(Operator::Slot(number), ..) => Some((*number).into()),
+            _ => None,
+        }
+    }
+
+    /// Whether it reads no column and no slot.
     pub fn is_constant(&self) -> bool {
-        self.as_column().is_none() && self.args().iter().all(Self::is_constant)
+        self.as_column().or(self.as_slot()).is_none() && self.args().iter().all(Self::is_constant)
     }
 
     /// Reports a constant part that fails on every row, as PostgreSQL does when it plans.

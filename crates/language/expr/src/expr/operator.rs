@@ -75,6 +75,9 @@ pub enum Operator {
     NegativeZeros,
     /// Its first argument, but a zero is -0 exactly if the two others have a bit in common.
     SignedZero,
+    /// The place of a statement's constant with this number, in a plan that serves any value of it. It has
+    /// no arguments, is never folded, and must be filled before the plan runs.
+    Slot(u16),
 }
 
 /// How two values are compared.

@@ -13,6 +13,12 @@
 //! - A text that sorts upward is itself, with the three least characters escaped. One that sorts
 //!   downward is two inverted letters for each byte, and then a character above them all.
 
+use std::borrow::{Borrow, Cow};
+
+use arrow::array::{Array, ArrayRef, AsArray};
+
+use super::batch::Operand;
+use super::batch_text::Texts;
 use super::ill_typed;
 use crate::value::canonical;
 use crate::{SortKey, SqlError, Type, Value};
@@ -42,35 +48,90 @@ pub fn direction(key: &SortKey) -> char {
 
 /// `values` are the fields' [directions](direction), and then a stored value for each.
 pub(super) fn pack(
-    mut values: impl Iterator<Item = Result<Value, SqlError>>,
+    mut values: impl Iterator<Item = Result<impl Borrow<Value>, SqlError>>,
 ) -> Result<Value, SqlError> {
-    let Some(Value::Text(directions)) = values.next().transpose()? else {
+    let first = values.next().transpose()?;
+    let Some(Value::Text(directions)) = first.as_ref().map(Borrow::borrow) else {
         return Err(ill_typed());
     };
-    let mut packed = String::with_capacity(16 * directions.len());
+    let mut packed = String::with_capacity(64 * directions.len());
     for (direction, value) in directions.bytes().zip(values) {
-        let descending = direction.eq_ignore_ascii_case(&b'd');
-        match value? {
-            Value::Null if direction.is_ascii_uppercase() => packed.push(NULL_FIRST),
-            Value::Null => packed.push(NULL_LAST),
-            value => {
-                packed.push(if descending { DESCENDING } else { ASCENDING });
-                match &value {
-                    Value::Text(text) if descending => write_inverted(text, &mut packed),
-                    Value::Text(text) => write_escaped(text, &mut packed),
-                    _ if descending => write_integer(!integer_of(&value)?, &mut packed),
-                    _ => write_integer(integer_of(&value)?, &mut packed),
-                }
-            }
-        }
-        packed.push(END);
+        write_field(direction, Field::of(value?.borrow())?, &mut packed);
     }
     Ok(packed.as_str().into())
 }
 
+/// The same for each row of some columns.
+pub(super) fn pack_columns(operands: &[Operand], rows: usize) -> Option<ArrayRef> {
+    let (directions, operands) = operands.split_first()?;
+    let directions = directions.constant()?.to_string();
+    let columns = operands.iter().map(|it| it.spread(rows));
+    let columns = Option::<Vec<_>>::from_iter(columns)?;
+    let texts = Vec::from_iter(columns.iter().map(|it| it.as_string_opt::<i32>()));
+    let (mut built, mut packed) = (Texts::new(rows), String::new());
+    for row in 0..rows {
+        packed.clear();
+        for ((direction, column), texts) in directions.bytes().zip(&columns).zip(&texts) {
+            let value;
+            let field = match texts {
+                Some(texts) if texts.is_valid(row) => Field::Text(texts.value(row)),
+                _ => {
+                    value = Value::from_array(&**column, row);
+                    Field::of(&value).ok()?
+                }
+            };
+            write_field(direction, field, &mut packed);
+        }
+        built.push(Some(&packed))?;
+    }
+    Some(built.finish())
+}
+
+#[derive(Clone, Copy)]
+enum Field<'a> {
+    Null,
+    Text(&'a str),
+    Integer(i128),
+}
+
+impl<'a> Field<'a> {
+    #[inline]
+    fn of(value: &'a Value) -> Result<Self, SqlError> {
+        Ok(match value {
+            Value::Null => Self::Null,
+            Value::Text(text) => Self::Text(text),
+            _ => Self::Integer(integer_of(value)?),
+        })
+    }
+}
+
+fn write_field(direction: u8, field: Field<'_>, packed: &mut String) {
+    let descending = direction.eq_ignore_ascii_case(&b'd');
+    packed.push(match field {
+        Field::Null if direction.is_ascii_uppercase() => NULL_FIRST,
+        Field::Null => NULL_LAST,
+        _ if descending => DESCENDING,
+        _ => ASCENDING,
+    });
+    match field {
+        Field::Null => {}
+        Field::Text(text) if descending => write_inverted(text, packed),
+        Field::Text(text) => write_escaped(text, packed),
+        Field::Integer(integer) if descending => write_integer(!integer, packed),
+        Field::Integer(integer) => write_integer(integer, packed),
+    }
+    packed.push(END);
+}
+
 /// The value of type `ty` in the field at `index`.
 pub(super) fn unpack(packed: &str, index: usize, ty: Type) -> Option<Value> {
-    let mut body = packed.split(END).nth(index)?.chars();
+    let rest = &packed[leading_fields(packed, index).len()..];
+    if rest.is_empty() {
+        // A row that stored format 25 packed ends before the signs of its zeros.
+        return (ty == Type::BigInt).then_some(Value::Int(0));
+    }
+    let field = memchr::memchr(END as u8, rest.as_bytes()).map_or(rest, |end| &rest[..end]);
+    let mut body = field.chars();
     let descending = match body.next()? {
         NULL_FIRST | NULL_LAST => return Some(Value::Null),
         tag => tag == DESCENDING,
@@ -79,7 +140,7 @@ pub(super) fn unpack(packed: &str, index: usize, ty: Type) -> Option<Value> {
     let is_text = matches!(ty, Type::Text | Type::Char(_) | Type::Uuid | Type::Jsonb);
     match ty {
         _ if is_text && descending => Some(read_inverted(body)?.as_str().into()),
-        _ if is_text => Some(read_escaped(body)?.as_str().into()),
+        _ if is_text => Some(Value::from(&*read_escaped(body)?)),
         _ if descending => value_of(!read_integer(body)?, ty),
         _ => value_of(read_integer(body)?, ty),
     }
@@ -96,11 +157,15 @@ pub(super) fn unpack_each(rows: &str, index: usize, width: usize) -> Option<Valu
 
 /// The start of a packed row, which has so many of its fields.
 pub fn leading_fields(packed: &str, fields: usize) -> &str {
-    let fields = packed.split_inclusive(END).take(fields);
-    &packed[..fields.map(str::len).sum()]
+    let mut ends = memchr::memchr_iter(END as u8, packed.as_bytes());
+    match fields.checked_sub(1) {
+        Some(last) => ends.nth(last).map_or(packed, |end| &packed[..=end]),
+        None => "",
+    }
 }
 
 /// An integer that sorts as the value does among those of its type.
+#[inline]
 fn integer_of(value: &Value) -> Result<i128, SqlError> {
     Ok(match *value {
         Value::Boolean(flag) => flag.into(),
@@ -158,6 +223,9 @@ fn read_integer(body: &str) -> Option<i128> {
 }
 
 fn write_escaped(text: &str, packed: &mut String) {
+    if memchr::memchr3(0, END as u8, ESCAPE as u8, text.as_bytes()).is_none() {
+        return packed.push_str(text);
+    }
     for character in text.chars() {
         match character {
             ..=ESCAPE => packed.extend([ESCAPE, char::from(b'0' + character as u8)]),
@@ -166,7 +234,10 @@ fn write_escaped(text: &str, packed: &mut String) {
     }
 }
 
-fn read_escaped(body: &str) -> Option<String> {
+fn read_escaped(body: &str) -> Option<Cow<'_, str>> {
+    if memchr::memchr(ESCAPE as u8, body.as_bytes()).is_none() {
+        return Some(body.into());
+    }
     let mut pieces = body.split(ESCAPE);
     let mut text = pieces.next()?.to_owned();
     for piece in pieces {
@@ -174,7 +245,7 @@ fn read_escaped(body: &str) -> Option<String> {
         text.push(char::from_u32(rest.next()?.to_digit(10)?)?);
         text.push_str(rest.as_str());
     }
-    Some(text)
+    Some(text.into())
 }
 
 fn write_inverted(text: &str, packed: &mut String) {

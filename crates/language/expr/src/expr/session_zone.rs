@@ -1,6 +1,7 @@
 //! A session's time zone: its names, and how values are read, printed and converted in it.
 //!
-//! [`Value`]'s own methods do all that in UTC. Those here differ from them only for a TIMESTAMPTZ.
+//! [`Value`]'s own methods do all that in UTC. Those here differ from them only for a TIMESTAMPTZ,
+//! and for the text of an INTERVAL if the session has chosen another style.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -27,12 +28,13 @@ const NAMES_OF_UTC: [&str; 9] = [
 /// A time with a greater offset could not be read back.
 const OFFSET_LIMIT: i64 = 16 * HOUR;
 
-/// The value of a session's setting `TimeZone`.
+/// The value of a session's setting `TimeZone`, with its `IntervalStyle`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct SessionZone {
     /// `None` is `UTC`.
     name: Option<Arc<str>>,
     pub(super) rules: Zone,
+    pub(super) has_iso_intervals: bool,
 }
 
 impl Default for SessionZone {
@@ -46,6 +48,7 @@ impl SessionZone {
     pub const UTC: Self = Self {
         name: None,
         rules: Zone::UTC,
+        has_iso_intervals: false,
     };
 
     /// Reads a name of the database, a number of hours east, or an offset as POSIX writes it, in
@@ -62,7 +65,19 @@ impl SessionZone {
             _ => (name.to_ascii_uppercase().into(), rules_of(name)),
         };
         let (name, rules) = (Some(name), rules?);
-        Ok(Self { name, rules })
+        Ok(Self {
+            name,
+            rules,
+            ..Self::UTC
+        })
+    }
+
+    /// The same, with intervals printed as ISO 8601 has them, or else as PostgreSQL does by default.
+    pub fn with_iso_intervals(self, has_iso_intervals: bool) -> Self {
+        Self {
+            has_iso_intervals,
+            ..self
+        }
     }
 
     /// The zone that is always so many microseconds east of UTC.
@@ -82,9 +97,9 @@ impl SessionZone {
         self.rules.is_utc()
     }
 
-    /// Whether values of this type are read and printed otherwise than in UTC.
+    /// Whether values of this type are read and printed otherwise than by default.
     pub fn affects(&self, ty: Type) -> bool {
-        has_zone(ty) && !self.is_utc()
+        (has_zone(ty) && !self.is_utc()) || (self.has_iso_intervals && has_intervals(ty))
     }
 
     /// As [`Value::parse`].
@@ -95,6 +110,7 @@ impl SessionZone {
     /// As [`Value::printed_as`].
     pub fn printed<'a>(&self, value: &'a Value, ty: Type) -> Cow<'a, Value> {
         match self.affects(ty) {
+            true if has_intervals(ty) => Cow::Owned(iso_intervals(value)),
             true => Cow::Owned(printed(value, self.rules)),
             false => value.printed_as(ty),
         }
@@ -102,12 +118,32 @@ impl SessionZone {
 
     /// As [`Value::cast`].
     pub fn cast(&self, value: &Value, ty: Type) -> Result<Value, SqlError> {
-        cast(value, ty, self.rules)
+        match self.has_iso_intervals && holds_texts(ty) {
+            true => cast(&iso_intervals(value), ty, self.rules),
+            false => cast(value, ty, self.rules),
+        }
     }
 }
 
 pub(super) fn has_zone(ty: Type) -> bool {
     matches!(ty, Type::TimestampTz | Type::Array(Element::TimestampTz))
+}
+
+pub(super) fn has_intervals(ty: Type) -> bool {
+    ty.element().unwrap_or(ty) == Type::Interval
+}
+
+pub(super) fn holds_texts(ty: Type) -> bool {
+    ty.element().unwrap_or(ty).is_string()
+}
+
+/// `value`, with the ISO 8601 text of each INTERVAL in its place.
+pub(super) fn iso_intervals(value: &Value) -> Value {
+    match value {
+        Value::Interval(interval) => interval.iso_8601().as_str().into(),
+        Value::Array(items) => Value::Array(items.iter().map(iso_intervals).collect()),
+        other => other.clone(),
+    }
 }
 
 /// The zone that has this [name](SessionZone::name).

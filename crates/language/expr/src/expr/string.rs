@@ -1,5 +1,6 @@
 //! Functions of text. Positions count characters from 1, and case follows the C locale.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -85,6 +86,21 @@ pub enum TextFunction {
     MatchGroups,
 }
 
+/// A function's result, whose text may be a part of its argument.
+pub(super) enum Computed<'a> {
+    Text(Cow<'a, str>),
+    Other(Value),
+}
+
+impl From<Computed<'_>> for Value {
+    fn from(computed: Computed<'_>) -> Self {
+        match computed {
+            Computed::Text(text) => Self::from(&*text),
+            Computed::Other(value) => value,
+        }
+    }
+}
+
 impl TextFunction {
     pub(super) fn can_fail(self, args: &[Expr]) -> bool {
         match (self, args) {
@@ -125,35 +141,35 @@ impl TextFunction {
             && cost > cost::LONG_SEARCH_COST
         {
             let copied = values.to_vec();
-            let result = apart(cost, move || self.compute(&copied, false));
-            return result.unwrap_or_else(|| self.compute(values, true));
+            let result = apart(cost, move || self.of_values(&copied, false));
+            return result.unwrap_or_else(|| self.of_values(values, true));
         }
-        self.compute(values, false)
+        self.of_values(values, false)
     }
 
-    /// A search for a regular expression can be paused only if it is made `in_steps`.
-    fn compute(self, values: &[Value], in_steps: bool) -> Result<Value, SqlError> {
+    fn of_values(self, values: &[Value], in_steps: bool) -> Result<Value, SqlError> {
+        match values {
+            [Value::Text(text), rest @ ..] => self.compute(text, rest, in_steps).map(Value::from),
+            _ => Err(ill_typed()),
+        }
+    }
+
+    /// `text` is the first argument. A search for a regular expression can be paused only if it is
+    /// made `in_steps`.
+    pub(super) fn compute<'a>(
+        self,
+        text: &'a str,
+        rest: &[Value],
+        in_steps: bool,
+    ) -> Result<Computed<'a>, SqlError> {
         use Value::{Int, Text};
-        let compiled = |written: &str, ignore_case| {
-            let pattern = Pattern::new(written, ignore_case)?;
-            let stepwise = in_steps.then(|| pattern.stepwise()).flatten();
-            Ok::<_, SqlError>(stepwise.map_or(pattern, Rc::new))
-        };
-        let [Text(text), rest @ ..] = values else {
-            return Err(ill_typed());
-        };
-        let length = |text: &str| text.chars().count() as i64;
-        Ok(match (self, rest) {
-            (Self::Concat, _) => values
-                .iter()
-                .map(Value::to_string)
-                .collect::<String>()
-                .as_str()
-                .into(),
-            (Self::Like(escape), [Text(pattern)]) => Value::Boolean(like(text, pattern, escape)?),
-            (Self::Lower, []) => text.to_ascii_lowercase().as_str().into(),
-            (Self::Upper, []) => text.to_ascii_uppercase().as_str().into(),
-            (Self::Length, []) => Int(length(text)),
+        Ok(Computed::Text(match (self, rest) {
+            (Self::Concat, _) => {
+                let rest = rest.iter().map(Value::to_string);
+                std::iter::once(text.to_owned()).chain(rest).collect()
+            }
+            (Self::Lower, []) => text.to_ascii_lowercase().into(),
+            (Self::Upper, []) => text.to_ascii_uppercase().into(),
             (Self::Substring, [Int(from)]) => slice(text, from.saturating_sub(1), i64::MAX),
             (Self::Substring, [Int(_), Int(..0)]) => {
                 return Err(SqlError::new(
@@ -169,14 +185,29 @@ impl TextFunction {
             (Self::Left, [Int(count)]) => slice(text, 0, length(text) + count),
             (Self::Right, [Int(count @ 0..)]) => slice(text, length(text) - count, i64::MAX),
             (Self::Right, [Int(count)]) => slice(text, count.saturating_neg(), i64::MAX),
-            (Self::Position, [Text(sought)]) => {
-                Int(text.find(&**sought).map_or(0, |at| length(&text[..at]) + 1))
-            }
             (Self::TrimStart, [Text(set)]) => text.trim_start_matches(member_of(set)).into(),
             (Self::TrimEnd, [Text(set)]) => text.trim_end_matches(member_of(set)).into(),
             (Self::Replace, [Text(from), Text(to)]) => replace(text, from, to)?,
             (Self::SplitPart, [Text(delimiter), Int(field)]) => {
                 split_part(text, delimiter, *field)?.into()
+            }
+            _ => return self.value(text, rest, in_steps).map(Computed::Other),
+        }))
+    }
+
+    /// The functions that gain nothing by lending their result.
+    fn value(self, text: &str, rest: &[Value], in_steps: bool) -> Result<Value, SqlError> {
+        use Value::{Int, Text};
+        let compiled = |written: &str, ignore_case| {
+            let pattern = Pattern::new(written, ignore_case)?;
+            let stepwise = in_steps.then(|| pattern.stepwise()).flatten();
+            Ok::<_, SqlError>(stepwise.map_or(pattern, Rc::new))
+        };
+        Ok(match (self, rest) {
+            (Self::Like(escape), [Text(pattern)]) => Value::Boolean(like(text, pattern, escape)?),
+            (Self::Length, []) => Int(length(text)),
+            (Self::Position, [Text(sought)]) => {
+                Int(text.find(&**sought).map_or(0, |at| length(&text[..at]) + 1))
             }
             (Self::StartsWith, [Text(prefix)]) => Value::Boolean(text.starts_with(&**prefix)),
             (Self::Join, _) => joined(rest.iter().filter(|part| !part.is_null()), text)?,
@@ -280,8 +311,12 @@ pub(super) fn checked_length(bytes: usize) -> Result<(), SqlError> {
     }
 }
 
+fn length(text: &str) -> i64 {
+    text.chars().count() as i64
+}
+
 /// Those characters in `start..end`, counted from 0, that exist.
-fn slice(text: &str, start: i64, end: i64) -> Value {
+fn slice(text: &str, start: i64, end: i64) -> Cow<'_, str> {
     let byte = |index: i64| {
         text.char_indices()
             .nth(index.max(0) as usize)
@@ -298,35 +333,48 @@ fn member_of(set: &str) -> impl FnMut(char) -> bool {
     }
 }
 
-fn replace(text: &str, from: &str, to: &str) -> Result<Value, SqlError> {
+/// The parts of `text` between the occurrences of `delimiter`, which is not empty. For short texts this
+/// is several times as fast as `str::split`, which first prepares for a long search.
+fn pieces<'a>(text: &'a str, delimiter: &str) -> impl Iterator<Item = &'a str> {
+    let mut rest = Some(text);
+    std::iter::from_fn(move || {
+        let text = rest?;
+        let end = match delimiter.as_bytes() {
+            [byte] => memchr::memchr(*byte, text.as_bytes()),
+            bytes => memchr::memmem::find(text.as_bytes(), bytes),
+        };
+        rest = end.map(|end| &text[end + delimiter.len()..]);
+        Some(end.map_or(text, |end| &text[..end]))
+    })
+}
+
+fn replace<'a>(text: &'a str, from: &str, to: &str) -> Result<Cow<'a, str>, SqlError> {
     if from.is_empty() {
         return Ok(text.into());
     }
-    let growth = text
-        .matches(from)
-        .count()
-        .saturating_mul(to.len().saturating_sub(from.len()));
-    if growth > 0 {
-        checked_length(growth.saturating_add(text.len()))?;
+    let (mut built, mut bytes) = (String::with_capacity(text.len()), text.len());
+    for (number, piece) in pieces(text, from).enumerate() {
+        if number > 0 && to.len() > from.len() {
+            bytes += to.len() - from.len();
+            checked_length(bytes)?;
+        }
+        built.extend([if number > 0 { to } else { "" }, piece]);
     }
-    Ok(text.replace(from, to).as_str().into())
+    Ok(built.into())
 }
 
 fn split_part<'a>(text: &'a str, delimiter: &str, field: i64) -> Result<&'a str, SqlError> {
     let Some(index) = (field.unsigned_abs() as usize).checked_sub(1) else {
         return Err(SqlError::new("22023", "field position must not be zero"));
     };
-    let fields: Vec<_> = if delimiter.is_empty() {
-        vec![text]
-    } else {
-        text.split(delimiter).collect()
+    if delimiter.is_empty() {
+        return Ok(if index == 0 { text } else { "" });
+    }
+    let index = match field > 0 {
+        true => Some(index),
+        false => pieces(text, delimiter).count().checked_sub(index + 1),
     };
-    let found = if field > 0 {
-        fields.get(index)
-    } else {
-        fields.iter().nth_back(index)
-    };
-    Ok(found.copied().unwrap_or_default())
+    Ok((index.and_then(|at| pieces(text, delimiter).nth(at))).unwrap_or_default())
 }
 
 /// Only the latest `%` is ever retried, so the time is at most the product of the lengths.

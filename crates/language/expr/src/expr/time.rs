@@ -152,8 +152,12 @@ pub(crate) fn checked_date(days: Option<i64>) -> Result<Value, SqlError> {
 
 /// A time that PostgreSQL's calendar and ours both have.
 pub(crate) fn checked_micros(micros: Option<i64>) -> Result<i64, SqlError> {
-    let micros = micros.filter(|micros| DAYS.contains(&micros.div_euclid(DAY)));
-    micros.ok_or_else(|| out_of_range(Type::Timestamp))
+    (micros.filter(is_time)).ok_or_else(|| out_of_range(Type::Timestamp))
+}
+
+#[inline]
+pub(super) fn is_time(micros: &i64) -> bool {
+    DAYS.contains(&micros.div_euclid(DAY))
 }
 
 pub(super) fn day_of(micros: i64) -> Value {
@@ -211,7 +215,8 @@ fn extract(unit: TimeUnit, source: &Value, ty: Type) -> Result<Value, SqlError> 
     }))
 }
 
-fn add(mut micros: i64, step: Interval) -> Option<i64> {
+#[inline]
+pub(super) fn add(mut micros: i64, step: Interval) -> Option<i64> {
     if step.months != 0 {
         let (at, months) = (calendar(micros)?, Months::new(step.months.unsigned_abs()));
         let moved = match step.months {
@@ -259,7 +264,7 @@ pub(super) fn truncate_in(
     }
 }
 
-fn stride(width: Interval) -> Result<i64, SqlError> {
+pub(super) fn stride(width: Interval) -> Result<i64, SqlError> {
     match width.fixed_micros() {
         _ if width.months != 0 => Err(SqlError::unsupported(
             "date_bin with an INTERVAL of months or years",
@@ -270,6 +275,7 @@ fn stride(width: Interval) -> Result<i64, SqlError> {
     }
 }
 
+#[inline]
 pub(super) fn bin(width: i64, micros: i64, origin: i64) -> Option<i64> {
     micros.checked_sub(micros.checked_sub(origin)?.rem_euclid(width))
 }

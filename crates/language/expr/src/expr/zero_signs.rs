@@ -35,6 +35,20 @@ impl Expr {
         Self::Call(Operator::NegativeZeros, args, Type::BigInt)
     }
 
+    /// Whether it is such a call.
+    pub fn is_zero_signs(&self) -> bool {
+        matches!(self, Self::Call(Operator::NegativeZeros, ..))
+    }
+
+    /// Whether it is a call that can give unequal results for the arguments -0 and 0.
+    pub fn tells_zeros_apart(&self) -> bool {
+        match self {
+            Self::Call(Operator::Math(MathFunction::Atan), args, _) => args.len() == 2,
+            Self::Call(Operator::Cast | Operator::Text(_), _, ty) => ty.is_string(),
+            _ => self.is_zero_signs(),
+        }
+    }
+
     /// This double, but -0 if it is a zero and `signs` has any of these `bits`.
     #[must_use]
     pub fn with_zero_sign(self, signs: Self, bits: i64) -> Self {

@@ -9,7 +9,9 @@ use std::cell::RefCell;
 
 use serde::{Deserialize, Serialize};
 
-use super::session_zone::{abbreviation, cast, has_zone, printed, rules_of};
+use super::session_zone::{
+    abbreviation, cast, has_intervals, has_zone, holds_texts, iso_intervals, printed, rules_of,
+};
 use super::time::{checked_micros, formatted, truncate_in};
 use super::{ArrayFunction, Expr, Operator, SessionZone, TimeFunction, TimeUnit, Zone, ill_typed};
 use crate::interval::{DAY, SECOND};
@@ -24,6 +26,8 @@ pub enum Zoned {
     Texts,
     /// A function of a TIMESTAMPTZ, or one that reads it from a text.
     Time(TimeFunction),
+    /// The ISO 8601 text of an INTERVAL, or the texts of an array of them.
+    IsoIntervals,
 }
 
 /// How a statement's meaning has depended on the zone.
@@ -106,6 +110,9 @@ impl Expr {
 
 /// The call, as it is in the zone in which this thread is binding.
 pub(super) fn call(operator: Operator, mut args: Vec<Expr>, ty: Type) -> Expr {
+    if BINDING.with_borrow(|binding| binding.of_calls.has_iso_intervals) {
+        args = with_iso_intervals(operator, args, ty);
+    }
     let Some(zoned) = Zoned::of(operator, &args, ty) else {
         return Expr::Call(operator, args, ty);
     };
@@ -133,6 +140,24 @@ pub(super) fn call(operator: Operator, mut args: Vec<Expr>, ty: Type) -> Expr {
     }
     args.push(name);
     Expr::Call(Operator::Zoned(zoned), args, ty)
+}
+
+/// The arguments of a call, with texts in the place of the intervals that it would print.
+fn with_iso_intervals(operator: Operator, args: Vec<Expr>, ty: Type) -> Vec<Expr> {
+    let prints = match operator {
+        Operator::Cast => holds_texts(ty),
+        Operator::Text(_) | Operator::Array(ArrayFunction::ToText) => true,
+        _ => false,
+    };
+    let as_text = |arg: Expr| {
+        if !prints || !has_intervals(arg.ty()) {
+            return arg;
+        }
+        let text = (arg.ty().element()).map_or(Type::Text, |_| Type::Array(Element::Text));
+        let zone = Expr::Literal(SessionZone::UTC.name().into(), Type::Text);
+        Expr::Call(Operator::Zoned(Zoned::IsoIntervals), vec![arg, zone], text)
+    };
+    args.into_iter().map(as_text).collect()
 }
 
 impl Zoned {
@@ -188,6 +213,7 @@ impl Zoned {
             Self::Time(TimeFunction::Parse) => "to_timestamp",
             Self::Time(_) => "to_char",
             Self::Texts => return format!("the text of {}", Type::TimestampTz),
+            Self::IsoIntervals => return format!("the text of {from}"),
         };
         format!("{name} of {from}")
     }
@@ -201,6 +227,7 @@ impl Zoned {
         let local = |value| cast(value, Type::Timestamp, zone);
         match (self, values) {
             (Self::Cast, [value]) => cast(value, ty, zone),
+            (Self::IsoIntervals, [value]) => Ok(iso_intervals(value)),
             (Self::Texts, [value]) => Ok(printed(value, zone)),
             (Self::Time(Add), [at, Value::Interval(step)]) => add(at.clone(), *step, zone),
             (Self::Time(Age), [end, start]) => Age.apply(&[local(end)?, local(start)?], ty),

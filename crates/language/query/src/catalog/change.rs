@@ -20,6 +20,7 @@ pub struct CatalogChange {
     streams: Edits<String, Arc<Stream>>,
     views: Edits<String, Arc<View>>,
     plain: Edits<String, Arc<PlainView>>,
+    sinks: Edits<String, Arc<crate::Sink>>,
     options: Edits<u64, ViewOptions>,
     /// By their ids, which ascend with their age.
     replacements: Edits<u64, Replacement>,
@@ -28,9 +29,9 @@ pub struct CatalogChange {
 }
 
 impl CatalogChange {
-    /// Whether it adds, alters or drops a stream or a table.
+    /// Whether it adds, alters or drops a stream or a table, other than the sinks' outbox.
     pub fn changes_streams(&self) -> bool {
-        !self.streams.is_empty()
+        self.streams.keys().any(|name| name != crate::OUTBOX)
     }
 
     /// Says where the topic of a stream that it adds is copied from.
@@ -58,15 +59,17 @@ impl CatalogChange {
     }
 
     /// The ids and names of the views that it touches, as they are in the `catalog` before it or the
-    /// one after. Plain views count, and so do those that wait to replace others.
+    /// one after. Plain views and sinks count, and so do those that wait to replace others.
     pub fn views_in<'a>(&self, catalog: &'a Catalog) -> BTreeMap<u64, &'a str> {
         let named = self.views.keys().filter_map(|name| catalog.view(name));
         let pending = (catalog.replacements.iter())
             .filter(|it| self.replacements.contains_key(&it.id()))
             .flat_map(|it| it.views.iter().map(|(_, view)| view));
+        let sinks = self.sinks.keys().filter_map(|it| catalog.sinks.get(it));
         let plain = self.plain.keys().filter_map(|it| catalog.plain_view(it));
         (named.chain(pending).map(|it| (it.id, it.name.as_str())))
             .chain(plain.map(|it| (it.id, it.name.as_str())))
+            .chain(sinks.map(|it| (it.id, it.name.as_str())))
             .collect()
     }
 }
@@ -78,6 +81,7 @@ impl Catalog {
             streams: edits(&self.streams, &next.streams),
             views: edits(&self.views, &next.views),
             plain: edits(&self.plain, &next.plain),
+            sinks: edits(&self.sinks, &next.sinks),
             options: edits(&self.options, &next.options),
             replacements: edits(&self.replacements_by_id(), &next.replacements_by_id()),
             former_ids: edits(&self.former_ids, &next.former_ids),
@@ -93,6 +97,7 @@ impl Catalog {
             streams: edited(&self.streams, change.streams),
             views: edited(&self.views, change.views),
             plain: edited(&self.plain, change.plain),
+            sinks: edited(&self.sinks, change.sinks),
             options: edited(&self.options, change.options),
             replacements: replacements.values().cloned().collect(),
             former_ids: edited(&self.former_ids, change.former_ids),

@@ -4,6 +4,7 @@ mod change;
 mod families;
 mod plain;
 mod replace;
+mod sinks;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,6 +16,7 @@ use skewproof_hash::Seed;
 pub use self::change::CatalogChange;
 pub use self::plain::PlainView;
 pub use self::replace::Replacement;
+pub use self::sinks::{Destination, OUTBOX, Sink};
 use crate::{Stream, View, ViewOptions};
 
 /// Streams and views by name. They share one namespace and one sequence of ids. A table is a stream
@@ -27,6 +29,9 @@ pub struct Catalog {
     pub views: OrdMap<String, Arc<View>>,
     /// By name.
     pub plain: OrdMap<String, Arc<PlainView>>,
+    /// By name.
+    #[serde(default)]
+    pub sinks: OrdMap<String, Arc<Sink>>,
     /// By view id.
     pub options: OrdMap<u64, ViewOptions>,
     /// Oldest first.
@@ -46,6 +51,8 @@ pub struct Defined {
     pub tag: String,
     /// The stream that it created.
     pub stream: Option<Arc<Stream>>,
+    /// The sink that it created.
+    pub sink: Option<Arc<Sink>>,
     /// The view that it created.
     pub view: Option<Arc<View>>,
     /// The view that `IF NOT EXISTS` found in its place.
@@ -158,6 +165,7 @@ impl Catalog {
     pub fn remove(&mut self, ids: &BTreeSet<u64>) {
         retain(&mut self.streams, |_, it| !ids.contains(&it.id));
         retain(&mut self.views, |_, it| !ids.contains(&it.id));
+        retain(&mut self.sinks, |_, it| !ids.contains(&it.id));
         retain(&mut self.plain, |_, it| !ids.contains(&it.id));
     }
 

@@ -98,7 +98,13 @@ fn next_operand(
 
 /// From `a = b` and `a = 5`, the condition `b = 5`, so that the workers can narrow both reads.
 fn implied_constants(conditions: &[Expr]) -> Vec<Expr> {
-    let equalities = conditions.iter().filter_map(Expr::as_equality);
+    let equalities = conditions.iter().filter_map(|condition| {
+        let ((Expr::Column(id, _), value) | (value, Expr::Column(id, _))) = condition.equated()?
+        else {
+            return None;
+        };
+        (condition.as_equality().is_some() || value.as_slot().is_some()).then_some((*id, value))
+    });
     let mut constants: BTreeMap<_, _> = equalities.collect();
     let mut implied = Vec::new();
     for (left, right) in conditions.iter().filter_map(Expr::equated) {
@@ -109,7 +115,7 @@ fn implied_constants(conditions: &[Expr]) -> Vec<Expr> {
                 && let Some(&value) = constants.get(known)
             {
                 constants.insert(id, value);
-                let args = vec![other.clone(), Expr::Literal(value.clone(), *ty)];
+                let args = vec![other.clone(), value.clone()];
                 implied.push(Expr::test(Operator::Compare(Comparison::Equal), args));
             }
         }

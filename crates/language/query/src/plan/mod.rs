@@ -112,6 +112,11 @@ pub trait Environment {
         Ok(Vec::new())
     }
 
+    /// The host's type that a column of one of its tables has, if that is printed other than as it is held.
+    fn id_type(&self, _table: &str, _column: usize) -> Option<&str> {
+        None
+    }
+
     /// Whether the host must add rows of its own to those that the workers hold for `view`. The workers
     /// then cannot aggregate them.
     fn has_uncommitted_rows(&self, _view: &View) -> bool {
@@ -164,7 +169,8 @@ impl Environment for Catalog {
             return Err(SqlError::unsupported(format_args!("{schema}.{name}")));
         }
         if self.stream(name).is_some() && self.view(name).is_none() {
-            let message = format!("\"{name}\" is a stream: create a materialized view to read it");
+            let message =
+                format!("\"{name}\" is a stream: create a materialized view to follow it");
             return Err(SqlError::new("42809", message));
         }
         if self.view(name).is_some_and(|view| view.is_only_for_views()) {
@@ -185,7 +191,7 @@ impl Query {
             Plan::Scan {
                 source: Source::View(rows),
                 ..
-            } => environment.has_uncommitted_rows(&rows.view),
+            } => rows.view.records().is_some() || environment.has_uncommitted_rows(&rows.view),
             _ => false,
         };
         if !self.nodes().any(is_incomplete) {

@@ -1,11 +1,11 @@
-//! Literals. A client's parameters have been replaced by literals before they get here.
+//! Literals, and the values of a client's parameters.
 
 use sqlparser::ast::{self, DateTimeField};
 
 use super::Binder;
 use super::term::Term;
 use crate::input::parse_interval;
-use crate::{SqlError, TimeUnit, Type, Value};
+use crate::{Parameters, SqlError, TimeUnit, Type, Value};
 
 pub(super) fn literal(literal: &ast::Value) -> Result<Term, SqlError> {
     match literal {
@@ -18,10 +18,8 @@ pub(super) fn literal(literal: &ast::Value) -> Result<Term, SqlError> {
         | ast::Value::DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
             Ok(Value::from(text.as_str()).into())
         }
-        ast::Value::Placeholder(name) => Err(SqlError::new(
-            "42P02",
-            format!("there is no parameter {name}"),
-        )),
+        ast::Value::Placeholder(name) => (Parameters::value_of(name).map(Term::Untyped))
+            .ok_or_else(|| SqlError::new("42P02", format!("there is no parameter {name}"))),
         other => Err(SqlError::unsupported(format_args!("the literal {other}"))),
     }
 }

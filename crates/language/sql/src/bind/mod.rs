@@ -22,6 +22,7 @@ mod promotion;
 mod query;
 mod scope;
 mod signatures;
+mod slots;
 mod term;
 mod using;
 
@@ -31,10 +32,14 @@ pub use accepted::{Accepted, accepted};
 pub use aggregates::AggregateCall;
 pub(crate) use aggregates::FIRST_AGGREGATE;
 use operators::equal;
-pub(crate) use query::{BoundView, Label, bind_query, bind_view, infer_parameters, returns_set};
+pub(crate) use query::{
+    BoundView, Label, bind_query, bind_view, bind_with_slots, infer_parameters, returns_set,
+};
 pub(crate) use scope::Named;
 use scope::{Scope, referred_output};
 pub(crate) use signatures::name_of_operator;
+pub(crate) use slots::Slots;
+pub use slots::{Constant, ConstantKind};
 use term::Term;
 use using::{merged_column, shows_right};
 

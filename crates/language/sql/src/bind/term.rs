@@ -85,9 +85,9 @@ impl Term {
     /// What is declared of the result of a function that returns this argument, an item of it, or
     /// an array of it.
     pub fn passed_on(&self) -> Declared {
-        match self.is_varchar() {
-            true => Declared::Varchar,
-            false => Declared::Nothing,
+        match self.declared() {
+            of_texts @ (Declared::Varchar | Declared::Name) => of_texts,
+            _ => Declared::Nothing,
         }
     }
 

@@ -79,7 +79,7 @@ pub(super) fn suits_plain_views(catalog: &Catalog, new: &Stream) -> bool {
     })
 }
 
-fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
+fn changed(mut old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
     let (mut text, mut dropped) = (StreamText::of(&old)?, old.past.dropped.clone());
     let mut slots = Vec::from_iter((0..old.columns.len()).map(|at| old.slot(at)));
     let error = |code, column: &str, what: &str| {
@@ -147,6 +147,7 @@ fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
                 (Some(at), None) => {
                     text.rename_column(at, &new);
                     text.follow(&old, &name, Some(&new));
+                    note_former_name(&mut old, at);
                     if old.table.as_ref().is_some_and(|it| it.version == Some(at)) {
                         text.set("version_column", Some(new));
                     }
@@ -155,6 +156,15 @@ fn changed(old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
         }
     }
     recompiled(old, &text, slots, dropped)
+}
+
+/// A topic keeps its messages, which have a renamed column's field under the old name.
+fn note_former_name(stream: &mut Stream, at: usize) {
+    let former = (stream.slot(at), stream.columns[at].name.clone());
+    if stream.topic.is_some() && !stream.mapping.paths.contains_key(&former.1) {
+        stream.past.renamed.retain(|it| *it != former);
+        stream.past.renamed.push(former);
+    }
 }
 
 /// The stream that `text` defines, with the past of `old`.

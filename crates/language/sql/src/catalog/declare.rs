@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use super::rename::check_is_settled;
 use super::stream_text::{StreamText, name_of};
 use super::{Kind, wrong_kind};
 use crate::definition::TableSettings;
@@ -47,6 +48,7 @@ pub(super) fn alter_table(
             "altering the option {name}"
         )));
     }
+    check_is_settled(catalog, name)?;
     let no_topic = || SqlError::new("22023", format!("table \"{name}\" reads no topic"));
     let topic = stream.topic.as_ref().ok_or_else(no_topic)?;
     let mut text = StreamText::of(stream)?;
@@ -59,6 +61,13 @@ pub(super) fn alter_table(
         return Err(SqlError::new("22023", format!("{name} is given twice")));
     } else if (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping) {
         return Ok(defined);
+    }
+    if let Some(field) = stream.name_with_two_meanings() {
+        let message = format!(
+            "the topic cannot be read again, since \"{field}\" has been the name of two columns; \
+             create the table again with the new options"
+        );
+        return Err(SqlError::new("55000", message));
     }
     let next = Topic {
         format,

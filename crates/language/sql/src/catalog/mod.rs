@@ -10,6 +10,7 @@ mod readers;
 mod rename;
 mod replace;
 mod retention;
+mod sinks;
 mod stream_text;
 
 use std::collections::BTreeSet;
@@ -23,6 +24,8 @@ pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;
 use self::replace::Replace;
+pub use self::replace::compile_again;
+pub(crate) use self::sinks::SinkStatement;
 use crate::compile::{Written, compile};
 use crate::definition::{Definition, Kind, ViewDefinition};
 use crate::lower::lower;
@@ -143,6 +146,9 @@ pub(crate) trait Steps: Sized {
 
     fn define(&mut self, source: Source) -> Result<Defined, SqlError>;
 
+    /// `sql` is the text that is kept with what is defined.
+    fn carry_out(&mut self, definition: Definition, sql: String) -> Result<Defined, SqlError>;
+
     /// Adds a view, after its inner views if it has any.
     fn create_view(
         &mut self,
@@ -197,12 +203,17 @@ impl Steps for Catalog {
     }
 
     fn define(&mut self, source: Source) -> Result<Defined, SqlError> {
-        let (id, sql) = (self.last_id + 1, source.text.to_owned());
+        let sql = source.text.to_owned();
         let other = || SqlError::syntax("expected CREATE or DROP of a stream, a table or a view");
         let definition =
             source.parse(|parser| Definition::parse(parser)?.ok_or_else(|| other().into()))?;
-        let mut defined = Defined::default();
+        self.carry_out(definition, sql)
+    }
+
+    fn carry_out(&mut self, definition: Definition, sql: String) -> Result<Defined, SqlError> {
+        let (id, mut defined, before) = (self.last_id + 1, Defined::default(), self.clone());
         match definition {
+            Definition::Sink(statement) => defined = statement.apply(self)?,
             Definition::Stream {
                 name,
                 if_not_exists,
@@ -254,6 +265,7 @@ impl Steps for Catalog {
             }
             alteration => defined = self.alter(alteration)?,
         }
+        sinks::check_outbox(&before, self).inspect_err(|_| *self = before.clone())?;
         if !defined.dropped.is_empty() || !self.replacements.is_empty() {
             self.tidy_replacements();
         }
@@ -424,6 +436,7 @@ impl Steps for Catalog {
             doomed.extend(inner.iter().map(|view| view.id));
             self.add_dependents(&mut doomed, cascade)?;
         }
+        sinks::add_doomed(self, &mut doomed, cascade)?;
         Ok(doomed)
     }
 

@@ -79,6 +79,13 @@ pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog
             next.plain.insert(name, Arc::new(view));
         }
     }
+    for sink in catalog
+        .sinks
+        .values()
+        .filter(|it| names.contains_key(&it.view))
+    {
+        Arc::make_mut(&mut next.sinks[&sink.name]).view = name_for(&sink.view);
+    }
     Ok(next)
 }
 

@@ -13,6 +13,15 @@ use super::meaning::keeps_meaning;
 use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
 use crate::{Column, Replacement, SqlError, View};
 
+/// `view` and its inner views as this build compiles its text, or nothing if that can no longer be bound.
+pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
+    let mut staged = catalog.clone();
+    let inner = catalog.inner_views(view).map(|it| it.id);
+    staged.remove(&inner.chain([view.id]).collect());
+    let again = crate::contain(|| staged.create_view_from(&view.sql, false));
+    (again.ok().and_then(|it| it.view)).map_or_else(Vec::new, |it| staged.with_inner_views(&it))
+}
+
 /// Begins replacements.
 pub(super) trait Replace: Sized {
     /// Cancels the replacements that no longer fit the catalog, and forgets what was kept for views

@@ -5,13 +5,15 @@ use std::fmt;
 use sqlparser::ast::{self, SqlOption, TableConstraint};
 use sqlparser::keywords::Keyword;
 
-use super::{Catalog, Define};
+use super::{Catalog, Steps};
+use crate::definition::{stream_of, table};
 use crate::syntax::quoted;
 use crate::{SqlError, Stream, quote_identifier, syntax, tokens};
 
 pub(super) struct StreamText {
     /// The words before the name.
     start: String,
+    is_table: bool,
     pub name: String,
     pub columns: Vec<ast::ColumnDef>,
     constraints: Vec<TableConstraint>,
@@ -32,6 +34,7 @@ impl StreamText {
             let (columns, constraints) = parser.parse_columns()?;
             Ok(Self {
                 start: format!("CREATE {}{condition}", stream.noun().to_uppercase()),
+                is_table: stream.table.is_some(),
                 name: stream.name.clone(),
                 columns,
                 constraints,
@@ -82,7 +85,14 @@ impl StreamText {
 
     /// The stream that it would create, if that had no past.
     pub fn compile(&self) -> Result<Stream, SqlError> {
-        let stream = Catalog::default().apply(&self.to_string())?.stream;
+        let (name, options) = ((self.name.clone(), false), self.options.clone());
+        let definition = match self.is_table {
+            true => table::of(name, self.columns.clone(), &self.constraints, options)?,
+            false => stream_of(name, &self.columns, options)?,
+        };
+        let stream = Catalog::default()
+            .carry_out(definition, self.to_string())?
+            .stream;
         let stream = stream.ok_or_else(|| SqlError::internal("no stream was defined"))?;
         Ok(Stream::clone(&stream))
     }

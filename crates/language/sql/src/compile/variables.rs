@@ -6,8 +6,8 @@
 use super::predicates::{Class, Member, unwidened};
 use super::sources::{Reads, Sources};
 use crate::{
-    Aggregate, Alias, Argument, Expr, Function, MathFunction, Operator, Type, Variable,
-    VariableInfo, position_or_push,
+    Aggregate, Alias, Argument, Expr, Function, Operator, Type, Variable, VariableInfo,
+    position_or_push,
 };
 
 pub(super) struct Variables<'a> {
@@ -80,7 +80,7 @@ impl<'a> Variables<'a> {
                 .variable(source, &expr.clone().cast(Type::Text))
                 .cast(*ty),
             (_, Expr::Call(operator, args, ty)) => {
-                let sign_shows = sign_shows || tells_zeros_apart(*operator, args, *ty);
+                let sign_shows = sign_shows || expr.tells_zeros_apart();
                 let args = args.iter().map(|arg| self.carry(arg, sign_shows));
                 Expr::Call(*operator, args.collect(), *ty)
             }
@@ -175,16 +175,6 @@ impl<'a> Variables<'a> {
             }
         }
         (variables, aliases)
-    }
-}
-
-/// Whether a call can give unequal results for the arguments -0 and 0.
-fn tells_zeros_apart(operator: Operator, args: &[Expr], ty: Type) -> bool {
-    match operator {
-        Operator::Math(MathFunction::Atan) => args.len() == 2,
-        Operator::NegativeZeros => true,
-        Operator::Cast | Operator::Text(_) => ty.is_string(),
-        _ => false,
     }
 }
 

@@ -18,30 +18,40 @@ const MAX_KEY_COLUMNS: usize = 32;
 pub(super) fn parse(parser: &mut Parser) -> Result<Definition, Unparsed> {
     let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
     let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
-    let (mut written, constraints) = parser.parse_columns()?;
-    syntax::refuse([
-        (parser.peek_keyword(Keyword::AS), "CREATE TABLE ... AS"),
-        (written.is_empty(), "a table without columns"),
-    ])?;
-    let key_names = take_key(&name, &mut written, &constraints)?;
+    let is_like = crate::tokens::is_word(parser.peek_nth_token_ref(1), "LIKE");
+    syntax::refuse([(is_like, "CREATE TABLE ... (LIKE ...)")])?;
+    let (written, constraints) = parser.parse_columns()?;
+    syntax::refuse([(parser.peek_keyword(Keyword::AS), "CREATE TABLE ... AS")])?;
+    let options = parser.parse_options(Keyword::WITH)?;
+    Ok(of((name, if_not_exists), written, &constraints, options)?)
+}
+
+/// The definition of a table with these parts.
+pub(crate) fn of(
+    (name, if_not_exists): (String, bool),
+    mut written: Vec<ast::ColumnDef>,
+    constraints: &[TableConstraint],
+    mut options: Vec<ast::SqlOption>,
+) -> Result<Definition, SqlError> {
+    syntax::refuse([(written.is_empty(), "a table without columns")])?;
+    let key_names = take_key(&name, &mut written, constraints)?;
     let mut columns = Result::<Vec<_>, _>::from_iter(written.iter().map(column))?;
     let mut names = columns.iter().map(|column| column.name.as_str());
     if let Some(name) =
         names.find(|&name| name == DELETED || (name, &key_names[..]) == (ROW_ID, &[]))
     {
         let message = format!("column name \"{name}\" conflicts with a system column name");
-        return Err(SqlError::new("42701", message).into());
+        return Err(SqlError::new("42701", message));
     }
     let mut key = Vec::new();
     for name in &key_names {
         let index = index_of(&columns, name, "named in key")?;
         if key.contains(&index) {
-            return Err(SqlError::repeated_column(name).into());
+            return Err(SqlError::repeated_column(name));
         }
         key.push(index);
     }
 
-    let mut options = parser.parse_options(Keyword::WITH)?;
     let topic = Box::new(TopicOptions::take_for_table(&mut options, &columns)?);
     // A version column gains the same rows in any order of arrival, and lets the table use every
     // partition; the gain in speed was not measured. Off because deletions must then be remembered.
@@ -53,13 +63,13 @@ pub(super) fn parse(parser: &mut Parser) -> Result<Definition, Unparsed> {
     let remembered = remembered.as_ref().map(remember_deletions).transpose()?;
     refuse_options(&options)?;
     if key.is_empty() && topic.is_given() {
-        return Err(invalid("a table that reads a topic needs a primary key").into());
+        return Err(invalid("a table that reads a topic needs a primary key"));
     }
     for &index in key.iter().chain(&version) {
         let ty = columns[index].ty;
         if matches!(ty, Type::Numeric | Type::Jsonb) {
             let what = format_args!("a key or a version column of type {ty}");
-            return Err(SqlError::unsupported(what).into());
+            return Err(SqlError::unsupported(what));
         }
         columns[index].nullable = false;
     }

@@ -9,13 +9,16 @@
 //! | `selection` | a selection as a few subscriptions |
 //! | `aggregate` | an aggregate as a view, and a selection from that view |
 //! | `leaders` | the first groups by a maximum or a minimum, as the first rows of their view |
+//! | `bounds` | a range of times that moves, as one that moves only by whole buckets |
 //! | `describe` | an expression, for people to read |
 
 mod aggregate;
+mod bounds;
 mod describe;
 mod leaders;
 mod selection;
 
 pub use aggregate::KeptAggregate;
+pub use bounds::with_rounded_bounds;
 pub use leaders::LeadingRows;
 pub use selection::KeptSelection;

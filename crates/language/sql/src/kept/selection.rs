@@ -1,13 +1,16 @@
-//! A selection as subscriptions to whole rows, from which it is sorted, cut and projected.
+//! A selection as subscriptions to its view's rows, from which it is sorted, cut and projected.
 //!
 //! The first rows of a list of keys are among the first rows of each key. So such a selection has one
 //! *piece* for each key, and all lists that name a busy key share the work of following it.
+//!
+//! A piece has NULL for each aggregate that is not needed. A count changes with every record, and a
+//! reader of a maximum should not pay for following that.
 
 use std::cmp::Ordering;
 
 use super::describe::describe;
 use crate::{
-    Comparison, Expr, Operator, Row, Selection, SortKey, SqlError, Value, quote_identifier,
+    Column, Comparison, Expr, Operator, Row, Selection, SortKey, SqlError, Value, quote_identifier,
 };
 
 /// A longer list of keys is followed as one piece.
@@ -18,7 +21,7 @@ pub struct KeptSelection<'a> {
     asked: &'a Selection,
     /// Its order, and then the view's keys, by which the cells break ties.
     order: Vec<SortKey>,
-    /// Selections of whole rows. No row is in two of them, and together they have all that is needed.
+    /// Selections with the view's columns. No row is in two of them, and together they have all that is needed.
     pub pieces: Vec<Selection>,
 }
 
@@ -32,15 +35,31 @@ impl<'a> KeptSelection<'a> {
         };
         let keys = Vec::from_iter((0..view.group_keys).filter_map(column_of));
         let is_ordered = !asked.order.is_empty() || asked.limit.is_some() || asked.offset > 0;
-        let mut exprs = (asked.order.iter().map(|key| &key.expr)).chain(&asked.outputs);
-        if !exprs.all(Expr::is_cheap) || (is_ordered && keys.len() < view.group_keys) {
+        let exprs = (asked.order.iter().map(|key| &key.expr)).chain(&asked.outputs);
+        if view.columns.is_empty()
+            || !exprs.clone().all(Expr::is_cheap)
+            || (is_ordered && keys.len() < view.group_keys)
+        {
             return None;
         }
+        let is_read = |at| exprs.clone().any(|expr| reads(expr, at));
+        let output = |(at, column): (usize, &Column)| match Expr::Column(at, column.ty) {
+            shown if keys.contains(&shown) || is_read(at) => shown,
+            _ => Expr::Literal(Value::Null, column.ty),
+        };
+        let unnamed = |column: &Column| Column {
+            name: String::new(),
+            nullable: true,
+            ..*column
+        };
         let piece = |filter| Selection {
+            view: view.clone(),
             filter,
             order: asked.limit.map_or_else(Vec::new, |_| asked.order.clone()),
             limit: asked.limit.map(|limit| limit.saturating_add(asked.offset)),
-            ..Selection::all(view.clone())
+            offset: 0,
+            outputs: view.columns.iter().enumerate().map(output).collect(),
+            columns: view.columns.iter().map(unnamed).collect(),
         };
         let pieces = match asked.filter.as_ref().and_then(|it| by_key(it, &keys)) {
             Some(filters) => filters.into_iter().map(piece).collect(),
@@ -57,7 +76,12 @@ impl<'a> KeptSelection<'a> {
     /// One of the pieces as SQL, for people to read.
     pub fn describe(piece: &Selection) -> String {
         let text = |expr| describe(expr, &piece.view.columns);
-        let mut query = format!("SELECT * FROM {}", quote_identifier(&piece.view.name));
+        let columns = piece.outputs.iter().filter(|it| it.as_column().is_some());
+        let list = match Vec::from_iter(columns.map(text)) {
+            all if all.len() == piece.outputs.len() => "*".into(),
+            some => some.join(", "),
+        };
+        let mut query = format!("SELECT {list} FROM {}", quote_identifier(&piece.view.name));
         query.extend(piece.filter.iter().map(|it| format!(" WHERE {}", text(it))));
         for (number, key) in piece.order.iter().enumerate() {
             query += if number == 0 { " ORDER BY " } else { ", " };
@@ -73,25 +97,33 @@ impl<'a> KeptSelection<'a> {
         query
     }
 
-    /// The answer, given the rows of all the pieces at one version, each with its copies.
-    pub fn finish(&self, rows: &[(Row, i64)]) -> Result<Vec<Row>, SqlError> {
-        let mut ranked = Vec::with_capacity(rows.len());
-        for (row, copies) in rows {
-            let terms = self.order.iter().map(|key| key.expr.eval(&row[..]));
-            ranked.push((terms.collect::<Result<Vec<_>, _>>()?, row, *copies));
+    /// The answer, given the rows of all the pieces at one version, end to end.
+    pub fn finish(&self, values: &[Value]) -> Result<Vec<Row>, SqlError> {
+        let rows = values.chunks_exact(self.asked.view.columns.len().max(1));
+        let (width, mut terms) = (
+            self.order.len(),
+            Vec::with_capacity(self.order.len() * rows.len()),
+        );
+        for row in rows.clone() {
+            for key in &self.order {
+                terms.push(key.expr.eval(row)?);
+            }
         }
+        let mut ranked = Vec::from_iter(rows.enumerate());
         ranked.sort_unstable_by(|a, b| {
-            let terms = self.order.iter().zip(a.0.iter().zip(&b.0));
-            let mut orders = terms.map(|(key, (a, b))| key.compare(a, b));
+            let pairs = terms[a.0 * width..].iter().zip(&terms[b.0 * width..]);
+            let mut orders = (self.order.iter().zip(pairs)).map(|(key, (a, b))| key.compare(a, b));
             (orders.find(|order| order.is_ne())).unwrap_or(Ordering::Equal)
         });
-        (ranked.iter())
-            .flat_map(|(_, row, copies)| std::iter::repeat_n(row, *copies as usize))
-            .skip(self.asked.offset)
+        (ranked.into_iter().skip(self.asked.offset))
             .take(self.asked.limit.unwrap_or(usize::MAX))
-            .map(|row| (self.asked.outputs.iter().map(|it| it.eval(&row[..]))).collect())
+            .map(|(_, row)| (self.asked.outputs.iter().map(|it| it.eval(row))).collect())
             .collect()
     }
+}
+
+fn reads(expr: &Expr, column: usize) -> bool {
+    expr.as_column() == Some(column) || expr.args().iter().any(|arg| reads(arg, column))
 }
 
 /// `filter` once for each value in its first short list of values for one of `keys`.

@@ -258,6 +258,20 @@ impl Lowering<'_> {
         Ok(known)
     }
 
+    /// Lowers those pending conditions that read no source which is yet to be added.
+    pub(super) fn lower_ready_conditions(&mut self, block: &mut Block) -> Result<()> {
+        let is_known = |id: &ColumnId| {
+            let meaning = block.inline(&self.column(*id));
+            meaning.is_ok_and(|it| is_over(&block.sources.0, &it))
+        };
+        let all = (block.pending.iter()).flat_map(|it| it.clone().flatten(Operator::And));
+        let later: Vec<_>;
+        (block.pending, later) = all.partition(|it| self.reads([it]).iter().all(is_known));
+        self.lower_conditions(block)?;
+        block.pending = later;
+        Ok(())
+    }
+
     /// Lowers the pending conditions. The plain ones come first, so that they narrow the others' lookups.
     pub(super) fn lower_conditions(&mut self, block: &mut Block) -> Result<()> {
         let (plain, others) = self.sort_pending(block)?;

@@ -221,9 +221,10 @@ impl Lowering<'_> {
         let is_carried = |expr: &Expr| {
             !expr.is_constant() && (!keys.contains(expr) || expr.can_be_negative_zero())
         };
-        packing.carry(&Vec::from_iter(
-            values.iter().filter(|it| is_carried(it)).cloned(),
-        ));
+        packing.carry_beside(
+            &keys,
+            &Vec::from_iter(values.iter().filter(|it| is_carried(it)).cloned()),
+        );
         let row = select.aggregate(AggregateCall {
             function: Function::Min,
             argument: Some(packing.pack()),

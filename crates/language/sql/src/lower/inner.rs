@@ -6,9 +6,9 @@ use std::sync::Arc;
 use super::block::{Block, Select};
 use super::{Lowering, Result, boolean};
 use crate::bind::Named;
-use crate::compile::{compile, unique};
+use crate::compile::{Bound, compile, unique};
 use crate::plan::{Plan, Source};
-use crate::{Expr, Ordering, Selection, SqlError, View, position_or_push, syntax};
+use crate::{Expr, Operator, Ordering, Selection, Shape, SqlError, View, position_or_push, syntax};
 
 const MAX_INNER_VIEWS: usize = 64;
 
@@ -62,6 +62,35 @@ impl Lowering<'_> {
         let (view, mut block) = (self.inner_view(select, ordering)?, Block::default());
         let columns = self.add_source(&mut block, &view.name, Arc::new(view.as_stream()))?;
         Ok((block, columns))
+    }
+
+    /// If the last SELECT only lists the columns of an inner view of first rows, as `WHERE place = 1` comes
+    /// to, this takes that view back to stand in its place. Its rows are then stored once.
+    pub(super) fn take_first_rows(&mut self, last: &Select) -> Option<Bound> {
+        let ((view, bound), [source]) = (self.inner.last()?, &last.block.sources.0[..]) else {
+            return None;
+        };
+        let row = bound.aggregates.first()?.argument.as_ref()?;
+        let is_copy = (last.shape, source.stream.id) == (Shape::Bag, view.id)
+            && !(source.stream.is_union() || view.is_only_for_views())
+            && matches!(row, Expr::Call(Operator::Pack, ..))
+            && last.block.conditions.iter().all(|it| *it == boolean(true));
+        let item = |output: &Named| {
+            let expr = match &output.expr {
+                Expr::Column(id, _) => &bound.items.get(id.checked_sub(source.first_column)?)?.expr,
+                Expr::Literal(..) => &output.expr,
+                Expr::Call(..) => return None,
+            };
+            Some(Named {
+                expr: expr.clone(),
+                ..output.clone()
+            })
+        };
+        let items = Option::from_iter(last.outputs.iter().map(item)).filter(|_| is_copy)?;
+        Some(Bound {
+            items,
+            ..self.inner.pop()?.1
+        })
     }
 
     fn inner_view(&mut self, select: Select, ordering: Option<Arc<Ordering>>) -> Result<Arc<View>> {

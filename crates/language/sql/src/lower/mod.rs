@@ -127,7 +127,10 @@ pub(crate) fn lower_plan(
     };
     lowering.survey(&plan, &outputs, &computed)?;
     lowering.computed = computed;
-    let own = lowering.select(&plan, outputs)?.bound()?;
+    let own = lowering.select(&plan, outputs)?;
+    let own = lowering
+        .take_first_rows(&own)
+        .map_or_else(|| own.bound(), Ok)?;
     Ok(Family {
         own,
         inner: lowering.inner,

@@ -155,7 +155,7 @@ impl Lowering<'_> {
                 );
             }
             Quantifier::Exists => {
-                return self.found(block, without_idle_clauses(plan), None, place, lookup);
+                return self.exists(block, without_idle_clauses(plan), place, lookup);
             }
             Quantifier::Any(test) => test,
             Quantifier::In { sought, member } => compare(sought, Comparison::Equal, member),
@@ -305,6 +305,58 @@ impl Lowering<'_> {
             Expr::call(Operator::Coalesce, or_empty, ty),
             lookup,
         )
+    }
+
+    /// `EXISTS`. If it compares its rows with the outer one by equalities and one other comparison, it
+    /// is an `ANY`, which needs only the extremes for each key.
+    fn exists(
+        &mut self,
+        block: &mut Block,
+        mut rows: Plan,
+        place: Place,
+        mut lookup: Lookup,
+    ) -> Result<Expr> {
+        let Some((sought, comparison, member)) = self.take_inequality(&mut rows) else {
+            return self.found(block, rows, None, place, lookup);
+        };
+        if place == Place::Required {
+            lookup.need = Need::Value;
+        }
+        let mut columns = Vec::new();
+        let sought = self.value(block, &sought)?;
+        let test = compare(sought, comparison, self.output(member, &mut columns));
+        let holds = self.any(block, &rows.map(columns), test, Place::Test, lookup)?;
+        Ok(is_same(holds, boolean(true)))
+    }
+
+    /// Removes such a comparison from a plan that cannot fail, and returns it with the outer side first.
+    fn take_inequality(&self, rows: &mut Plan) -> Option<(Expr, Comparison, Expr)> {
+        let (outer, may_fail) = (self.outer(rows, &[]), self.plan_may_fail(rows));
+        let (Plan::Filter { input, conditions }, false) = (rows, may_fail) else {
+            return None;
+        };
+        let is_inner = |expr: &Expr| self.reads([expr]).is_disjoint(&outer);
+        let compared = |condition: &Expr| {
+            let (&Expr::Call(Operator::Compare(by), ..), [a, b]) = (condition, condition.args())
+            else {
+                return None;
+            };
+            let mut ways = [(a, by, b), (b, by.mirrored(), a)].into_iter();
+            let (sought, by, member) =
+                ways.find(|it| self.reads([it.0]).is_subset(&outer) && is_inner(it.2))?;
+            let is_plain = member.ty().is_stored() && !self.needs_lookup(condition);
+            is_plain.then(|| (sought.clone(), by, member.clone()))
+        };
+        let correlated = conditions.iter().enumerate().filter(|it| !is_inner(it.1));
+        let correlated = correlated.map(|(at, condition)| Some((at, compared(condition)?)));
+        let mut others = Option::<Vec<_>>::from_iter(correlated)?;
+        others.retain(|(_, it)| it.1 != Comparison::Equal);
+        let (at, only) = others.pop().filter(|_| others.is_empty())?;
+        if only.2.is_constant() || !self.outer(input, &[]).is_empty() {
+            return None;
+        }
+        conditions[at] = not(is_null(only.2.clone()));
+        Some(only)
     }
 
     /// Whether `test` is true of any of the rows. It is never NULL.

@@ -109,8 +109,15 @@ impl Lowering<'_> {
         }
         let is_constant = arrays.iter().all(Expr::is_constant);
         let is_short = |array: &Expr| matches!(array, Expr::Literal(Value::Array(items), _) if items.len() <= FEW_ROWS);
+        // A record that the join or a subquery leaves out must not fail.
+        let may_fail = arrays.iter().any(|array| self.may_fail(array));
+        if may_fail && !is_constant {
+            self.lower_ready_conditions(block)?;
+        }
+        let must_join_first = may_fail && block.sources.0.len() > 1;
         let suits = |source: &[crate::compile::Source]| {
-            !is_unnested(&source[0].stream)
+            !must_join_first
+                && !is_unnested(&source[0].stream)
                 && arrays.iter().all(|array| is_over(source, array))
                 && (!is_constant || (!source[0].stream.is_signed && arrays.iter().all(is_short)))
         };

@@ -73,10 +73,7 @@ pub(super) fn query(
     let action = match statement {
         Statement::Update(update) => {
             syntax::refuse([
-                (
-                    update.returning.is_some() || update.output.is_some(),
-                    "RETURNING",
-                ),
+                (update.output.is_some(), "OUTPUT"),
                 (
                     update.limit.is_some() || !update.order_by.is_empty(),
                     "LIMIT in UPDATE",
@@ -102,10 +99,7 @@ pub(super) fn query(
         }
         Statement::Delete(delete) => {
             syntax::refuse([
-                (
-                    delete.returning.is_some() || delete.output.is_some(),
-                    "RETURNING",
-                ),
+                (delete.output.is_some(), "OUTPUT"),
                 (
                     delete.limit.is_some() || !delete.order_by.is_empty(),
                     "LIMIT in DELETE",
@@ -217,7 +211,7 @@ pub(super) fn update(
     }
     Ok(Records {
         batches,
-        tag: format!("UPDATE {count}"),
+        count,
         new_keys: &taken - &seen,
     })
 }
@@ -260,11 +254,17 @@ pub(super) fn duplicate_key(stream: &Stream) -> SqlError {
 }
 
 /// The deletions of these rows, each with the row's own version, and how many there are.
-pub(super) fn delete(stream: &Arc<Stream>, rows: Vec<Row>) -> Result<(Batches, usize), SqlError> {
+/// They keep only the values that are needed, or that `is_returned` asks for.
+pub(super) fn delete(
+    stream: &Arc<Stream>,
+    rows: Vec<Row>,
+    is_returned: impl Fn(usize) -> bool,
+) -> Result<(Batches, usize), SqlError> {
     let table = table_of(stream)?;
     let (mut seen, mut batches) = (BTreeSet::new(), Batches::new(stream.clone()));
     for mut row in rows {
-        let unneeded = (0..table.columns.len()).filter(|&at| !table.is_needed_to_delete(at));
+        let unneeded = (0..table.columns.len())
+            .filter(|&at| !table.is_needed_to_delete(at) && !is_returned(at));
         unneeded.for_each(|at| row[at] = Value::Null);
         let deletion = record(table, row, true);
         if seen.insert(key(table, &deletion)) {

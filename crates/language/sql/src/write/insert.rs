@@ -195,10 +195,7 @@ fn refuse_clauses(insert: &ast::Insert) -> Result<(), SqlError> {
             "INSERT IGNORE, or with a priority",
         ),
         (insert.on.is_some() || insert.or.is_some(), "ON CONFLICT"),
-        (
-            insert.returning.is_some() || insert.output.is_some(),
-            "RETURNING",
-        ),
+        (insert.output.is_some(), "OUTPUT"),
         (
             insert.overwrite || insert.replace_into,
             "overwriting a stream",

@@ -7,6 +7,7 @@
 mod batches;
 mod change;
 mod insert;
+mod returning;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -29,14 +30,15 @@ pub struct Write {
     /// [`insert_rows`] turns into records.
     pub query: Option<Box<ast::Query>>,
     action: Action,
+    returning: Vec<(usize, Column)>,
 }
 
 /// What a statement is to save.
 pub struct Records {
     /// The records.
     pub batches: Batches,
-    /// The statement's tag.
-    pub tag: String,
+    /// How many rows they add, change or delete.
+    pub count: usize,
     /// The keys that an UPDATE moves rows to, other than those of the rows that it changes. If there
     /// are any, nothing may be saved before [`Write::check_keys`].
     pub new_keys: BTreeSet<Row>,
@@ -64,6 +66,7 @@ impl Write {
                 _ => change::query(&stream, statement).map(|(query, it)| (Some(query), it))?,
             };
             Ok(Self {
+                returning: returning::columns(&stream, statement)?,
                 stream,
                 query,
                 action,
@@ -89,9 +92,9 @@ impl Write {
 
     /// The records that follow from the result of [`Write::query`].
     pub fn records(&self, columns: &[Column], mut rows: Vec<Row>) -> Result<Records, SqlError> {
-        let records = |batches, tag| Records {
+        let records = |batches, count| Records {
             batches,
-            tag,
+            count,
             new_keys: BTreeSet::new(),
         };
         contain(|| match &self.action {
@@ -106,7 +109,7 @@ impl Write {
                 for row in rows {
                     batches.put(&targets, row)?;
                 }
-                Ok(records(batches, format!("INSERT 0 {count}")))
+                Ok(records(batches, count))
             }
             Action::Update(targets) => {
                 let assigned = &columns[columns.len() - targets.len()..];
@@ -114,14 +117,40 @@ impl Write {
                 change::update(&self.stream, targets, rows)
             }
             Action::Delete | Action::Truncate => {
-                let (batches, count) = change::delete(&self.stream, rows)?;
-                let tag = match self.action {
-                    Action::Truncate => "TRUNCATE TABLE".to_owned(),
-                    _ => format!("DELETE {count}"),
-                };
-                Ok(records(batches, tag))
+                let is_returned = |column| self.returning.iter().any(|(at, _)| *at == column);
+                let (batches, count) = change::delete(&self.stream, rows, is_returned)?;
+                Ok(records(batches, count))
             }
         })
+    }
+
+    /// Whether [`Write::records`] may be given the rows a part at a time, provided that they come
+    /// straight from one view. An UPDATE of a key must see all its rows at once, since they may swap keys.
+    pub fn takes_parts(&self) -> bool {
+        match (&self.action, &self.stream.table) {
+            (Action::Update(targets), Some(table)) => {
+                !targets.iter().any(|it| table.key.contains(it))
+            }
+            _ => true,
+        }
+    }
+
+    /// The statement's tag, if it has affected `count` rows.
+    pub fn tag(&self, count: usize) -> String {
+        match self.action {
+            Action::Truncate => self.verb().to_owned(),
+            _ => format!("{} {count}", self.verb()),
+        }
+    }
+
+    /// Its tag without the count.
+    pub fn verb(&self) -> &'static str {
+        match self.action {
+            Action::Insert(_) => "INSERT 0",
+            Action::Update(_) => "UPDATE",
+            Action::Delete => "DELETE",
+            Action::Truncate => "TRUNCATE TABLE",
+        }
     }
 
     /// The query whose rows to give [`Write::check_keys`].

@@ -11,7 +11,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Error, Store, within};
-use crate::{Blob, Part, Unavailable};
+use crate::{Blob, Extent, Part, Unavailable};
 
 /// Two extents are read in one request if no more than this lies between them.
 const SMALL_GAP_BYTES: u64 = 128 << 10;
@@ -47,12 +47,30 @@ impl Store {
 
     async fn read_run(&self, pack: Blob, run: &[Part]) -> Result<Vec<Option<Bytes>>, Unavailable> {
         let (start, end) = (run[0].at, run[run.len() - 1].range().end);
-        let reads = (pack.objects_in(start..end)).map(|(name, range)| self.read_range(name, range));
-        let read = match &try_join_all(reads).await?[..] {
+        let read = self.read_stretch(pack, start..end).await?;
+        Ok(run.iter().map(|part| part.within(start, &read)).collect())
+    }
+
+    /// A range of an extent's bytes, for a caller that checks them. They may be damaged, or too few.
+    pub async fn get_unchecked(
+        &self,
+        extent: Extent,
+        range: Range<u64>,
+    ) -> Result<Bytes, Unavailable> {
+        let at = extent.part.map_or(0, |part| part.at);
+        self.read_stretch(extent.blob, at + range.start..at + range.end)
+            .await
+    }
+
+    async fn read_stretch(&self, pack: Blob, bytes: Range<u64>) -> Result<Bytes, Unavailable> {
+        let reads = Vec::from_iter(
+            pack.objects_in(bytes)
+                .map(|(name, range)| self.read_range(name, range)),
+        );
+        Ok(match &try_join_all(reads).await?[..] {
             [only] => only.clone(),
             several => several.concat().into(),
-        };
-        Ok(run.iter().map(|part| part.within(start, &read)).collect())
+        })
     }
 
     /// Gives no bytes for a missing object.

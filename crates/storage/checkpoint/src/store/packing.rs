@@ -5,6 +5,9 @@
 //! holds the others up only until a deadline. Any writer that waits for an upload drives it, so one
 //! that is cancelled takes nothing from the others.
 //!
+//! Two damaged objects must never cost more than one *owner*, which in Skewproof is a view. So a pack that
+//! has extents of several gets a second parity shard, in place of a data shard unless it is nearly full.
+//!
 //! An address is given out only after its pack has been written and read back, as for any blob.
 
 use std::collections::BTreeMap;
@@ -18,11 +21,12 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::copying::BlobObjects;
+use crate::format::Shards;
 use crate::{Blob, Extent, Part, Store, Unavailable, format, lock};
 
 /// A full pack is this many times the largest shard of any other blob, which makes it 64 MiB.
 const SHARD_SIZES_IN_A_PACK: u64 = 128;
-/// Each is a request, and parity costs one more.
+/// A full pack has this many data shards. Each object is a request.
 const DATA_SHARDS: u64 = 4;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -58,6 +62,9 @@ struct OpenPack {
     /// How many writers may still add extents.
     writers: usize,
     id: u64,
+    /// The owner of its first extent, and whether any has another.
+    owner: u64,
+    is_shared: bool,
     extents: Vec<Bytes>,
     length: u64,
     checksum: crc32fast::Hasher,
@@ -85,6 +92,7 @@ impl PendingExtent {
 /// One cell's part in a group.
 pub struct PackWriter {
     group: Arc<Group>,
+    owner: u64,
     new_id: Box<dyn Fn() -> u64 + Send + Sync>,
     packs: Vec<Sealed>,
 }
@@ -95,7 +103,7 @@ impl Store {
     pub fn pack_writer(
         &self,
         (version, lifetime): (u64, Lifetime),
-        spread: Duration,
+        (owner, spread): (u64, Duration),
         new_id: impl Fn() -> u64 + Send + Sync + 'static,
     ) -> PackWriter {
         let mut groups = lock(&self.groups.0);
@@ -117,6 +125,7 @@ impl Store {
         lock(&group.open).writers += 1;
         PackWriter {
             group,
+            owner,
             new_id: Box::new(new_id),
             packs: Vec::new(),
         }
@@ -170,8 +179,9 @@ impl PackWriter {
         let (bytes, crc) = (extent.len() as u64, crc32fast::hash(&extent));
         let at = open.length;
         if open.extents.is_empty() {
-            open.id = (self.new_id)();
+            (open.id, open.owner) = ((self.new_id)(), self.owner);
         }
+        open.is_shared |= open.owner != self.owner;
         (open.checksum).combine(&crc32fast::Hasher::new_with_initial_len(crc, bytes));
         open.length += bytes;
         open.extents.push(extent);
@@ -225,13 +235,15 @@ impl Group {
         }
         let pack = std::mem::take(open);
         (open.writers, open.previous) = (pack.writers, pack.sealed.clone());
-        let few = DATA_SHARDS.min(pack.length.div_ceil(self.store.shard_bytes as u64));
+        let parity = 1 + u32::from(pack.is_shared);
+        let few = (DATA_SHARDS + 1 - u64::from(parity))
+            .min(pack.length.div_ceil(self.store.shard_bytes as u64));
         let shards = few.max(pack.length.div_ceil(self.full_bytes() / DATA_SHARDS));
         let blob = Blob {
             version: self.version,
             id: pack.id,
             length: pack.length,
-            data_shards: u32::try_from(shards.max(1)).expect("no pack in memory is that large"),
+            shards: Shards::new(shards.max(1), parity),
             checksum: pack.checksum.finalize(),
         };
         let store = self.store.clone();

@@ -9,6 +9,7 @@ mod complaints;
 mod consumers;
 mod fetched;
 mod offsets;
+mod openssl;
 mod producers;
 mod reader;
 mod requirements;
@@ -33,6 +34,7 @@ use crate::{
 };
 use consumers::Consumers;
 pub use offsets::offsets_held;
+pub use openssl::keep_openssl_at_exit;
 use producers::Producers;
 use reader::Copies;
 use topics::Topics;

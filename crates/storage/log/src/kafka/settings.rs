@@ -10,6 +10,7 @@ pub const FRAMING_BYTES: usize = 4 << 10;
 const FETCH_WAIT_MS: u32 = 100;
 
 pub fn client(brokers: &Brokers) -> ClientConfig {
+    super::keep_openssl_at_exit();
     let mut config = ClientConfig::new();
     config
         .set("bootstrap.servers", &brokers.addresses)

@@ -26,7 +26,7 @@ use crate::reference::tasks::Tasks;
 /// In the `lifecycle` feed these have about 30 million tasks.
 const RECORDS_PER_PASS: u64 = 400_000_000;
 /// A preloaded record has as many tasks as this many ordinary ones.
-const PRELOADED_WEIGHT: u64 = 7;
+pub const PRELOADED_WEIGHT: u64 = 7;
 /// That stream's position in Corvane's feeds.
 const TASK_EVENTS: usize = 2;
 

@@ -24,6 +24,8 @@ pub struct Growth {
 pub struct Footprint {
     /// The resident memory of all nodes together.
     pub memory: Option<Growth>,
+    /// The segments of all cells, if there are any.
+    pub frozen: Option<Growth>,
     pub log: Option<Growth>,
     pub checkpoints: Option<Growth>,
 }
@@ -36,6 +38,7 @@ impl Footprint {
         };
         Self {
             memory: growth(|sample| Some(sample.memory_bytes)),
+            frozen: growth(|sample| Some(sample.frozen_bytes).filter(|it| *it > 0.0)),
             log: growth(|sample| sample.on_disk.log),
             checkpoints: growth(|sample| sample.on_disk.checkpoints),
         }

@@ -23,7 +23,13 @@ const CAUGHT_UP_WITHIN: u64 = SECOND;
 const SETTLING: u64 = 15 * SECOND;
 
 /// Sends the head start, and moves the trial's times to after it. `announce_at` are measured seconds.
-pub async fn send(trial: &mut Trial, length: Duration, announce_at: &[u64]) -> Result<()> {
+/// `step_at` is in seconds since the Unix epoch, and comes in the middle of what is measured.
+pub async fn send(
+    trial: &mut Trial,
+    length: Duration,
+    announce_at: &[u64],
+    step_at: Option<u64>,
+) -> Result<()> {
     let began = SystemTime::now().duration_since(UNIX_EPOCH)? - length;
     trial.feed.start_clock(began.as_micros().try_into()?);
     let start = *trial.start.get_or_init(|| Instant::now() - length);
@@ -48,7 +54,14 @@ pub async fn send(trial: &mut Trial, length: Duration, announce_at: &[u64]) -> R
             .await?;
         sent = now;
     }
-    let warm_up = (sent + SETTLING).next_multiple_of(SECOND);
+    let mut warm_up = (sent + SETTLING).next_multiple_of(SECOND);
+    if let Some(step) = step_at.map(|at| (at - began.as_secs()) * SECOND) {
+        if warm_up > step {
+            eprintln!("the head start has outlasted --step-after, so that step is not measured");
+        }
+        let half = ((trial.micros - trial.warm_up) / 2).next_multiple_of(SECOND);
+        warm_up = warm_up.max(step.saturating_sub(half));
+    }
     let delay = warm_up.saturating_sub(trial.warm_up);
     (trial.warm_up, trial.micros) = (trial.warm_up + delay, trial.micros + delay);
     // The records so far are the same under these settings.

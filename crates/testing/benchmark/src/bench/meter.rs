@@ -28,6 +28,7 @@ pub struct Sample {
     pub cpu_seconds: BTreeMap<String, Counters>,
     /// By worker, over all views.
     pub state_bytes: Counters,
+    pub frozen_bytes: f64,
     /// The resident memory of all nodes.
     pub memory_bytes: f64,
     /// The same by role.
@@ -99,7 +100,7 @@ impl Meter {
 
 impl Sample {
     async fn take(trial: &Trial, client: &Client) -> Result<Self> {
-        let sql = "SELECT worker, view, records_received, bytes_received, state_bytes FROM skewproof.workers";
+        let sql = "SELECT worker, view, records_received, bytes_received, state_bytes, frozen_bytes FROM skewproof.workers";
         let workers = Table::read(client, sql).await?;
         let nodes = Table::read(
             client,
@@ -114,7 +115,8 @@ impl Sample {
             on_disk: OnDisk::read(&trial.cluster).await,
             ..Self::default()
         };
-        for [worker, view, records, bytes, state_bytes] in workers.rows() {
+        for [worker, view, records, bytes, state_bytes, frozen_bytes] in workers.rows() {
+            sample.frozen_bytes += frozen_bytes.parse::<f64>()?;
             note(&mut sample.records_received, view, worker, records.parse()?);
             note(&mut sample.bytes_received, view, worker, bytes.parse()?);
             *sample.state_bytes.entry(worker.to_owned()).or_default() +=

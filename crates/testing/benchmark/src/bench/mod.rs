@@ -15,6 +15,7 @@ mod footprint;
 mod head_start;
 mod launch;
 mod meter;
+mod old_reads;
 mod paced;
 mod plot;
 mod pollers;
@@ -24,6 +25,7 @@ mod report;
 mod sample;
 mod search;
 mod setup;
+mod sinks;
 mod slices;
 mod staleness;
 mod subscription;
@@ -73,6 +75,13 @@ pub struct Args {
     /// Send this much of the feed first, such as `15m`, as fast as it is taken and with past timestamps.
     #[arg(long, value_parser = humantime::parse_duration, conflicts_with_all = ["first_ts", "start_at"])]
     head_start: Option<Duration>,
+    /// Have one of the range's steps fall this long after the benchmark begins, such as `10m`, and measure
+    /// around it. That must leave time for the head start.
+    #[arg(long, value_parser = humantime::parse_duration, requires_all = ["range", "head_start"])]
+    step_after: Option<Duration>,
+    /// Make the views critical, so that a head start is slowed for them and cannot have them suspended.
+    #[arg(long)]
+    critical: bool,
     /// How long the log keeps records, such as `2m`. [default: the range and two steps, or for ever]
     #[arg(long, value_parser = humantime::parse_duration)]
     retention: Option<Duration>,
@@ -84,6 +93,9 @@ pub struct Args {
     dashboards: u32,
     #[command(flatten)]
     crowd: crowd::CrowdOptions,
+    /// How many sinks send to a web server in this process. Up to four page all the time, and the others are quiet.
+    #[arg(long, default_value_t = 0)]
+    sinks: usize,
     /// How many rows of each view to compare at the end, at least. A smaller view is compared whole.
     #[arg(long, default_value_t = 10_000_000)]
     check_rows: usize,

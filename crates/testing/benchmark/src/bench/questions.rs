@@ -163,7 +163,18 @@ impl Shape {
     pub fn draw_keys(&self, feed: &Feed, micros: u64, random: &mut impl Rng) -> Keys {
         let last = feed.streams().len() - 1;
         let due = |micros| feed.streams()[last].due(micros);
-        let indexes = due(micros)..=due(micros + SECOND);
+        self.draw_keys_among(feed, due(micros)..=due(micros + SECOND), micros, random)
+    }
+
+    /// The same from among some records of the last stream.
+    pub fn draw_keys_among(
+        &self,
+        feed: &Feed,
+        indexes: std::ops::RangeInclusive<u64>,
+        micros: u64,
+        random: &mut impl Rng,
+    ) -> Keys {
+        let last = feed.streams().len() - 1;
         let records = feed.records(last, (0..32).map(|_| random.random_range(indexes.clone())));
         let value = |column: &str, row| records[column].as_primitive::<Int64Type>().value(row);
         let keys = |row| Keys {

@@ -13,7 +13,7 @@ use super::check::Check;
 use super::faults::Fault;
 use super::footprint::Footprint;
 use super::launch::Launch;
-use super::meter::{Meter, Migration, Sample};
+use super::meter::{Migration, Sample};
 use super::pollers::PollFigures;
 use super::search::Attempt;
 use super::staleness::{Quantiles, Staleness, p99_after_step};
@@ -71,8 +71,12 @@ pub struct Figures {
     pub read_errors: u64,
     /// How long a poll took, from when it was due.
     pub polls: Quantiles,
+    /// The wait for the first thousand rows of a preloaded machine or job.
+    pub old_reads: Option<Quantiles>,
     /// What the dashboards of `--pollers` met.
     pub pollers: Option<PollFigures>,
+    /// What the receiver of `--sinks` got.
+    pub sinks: Option<super::sinks::SinkFigures>,
     /// The most resident memory that any gateway had.
     pub peak_gateway_bytes: f64,
     /// A producer's wait to send plus two appends and reads, unless the log could not be timed.
@@ -108,10 +112,7 @@ pub struct FaultOutcome {
 
 impl Figures {
     pub fn measure(trial: &Trial, observed: Observed) -> Self {
-        let Meter {
-            samples,
-            migrations,
-        } = observed.meter;
+        let (samples, migrations) = (observed.meter.samples, observed.meter.migrations);
         let arrivals = &observed.timeline.arrivals;
         let measured = (trial.warm_up / SECOND) as usize..(trial.micros / SECOND) as usize;
         let length_s = measured.len() as f64;
@@ -130,15 +131,15 @@ impl Figures {
         let state = |sample: &Sample| sample.state_bytes.values().sum::<f64>();
         let mean_state = state(last) / last.state_bytes.len() as f64;
         let totals = &trial.producers.totals;
+        let faults = &Vec::from_iter(observed.faults.iter().map(|it| it.at_s as usize));
         let staleness_of =
-            |notes| Staleness::measure(&trial.feed, measured.clone(), arrivals, notes);
+            |notes| Staleness::measure(&trial.feed, measured.clone(), faults, arrivals, notes);
         let team_views = TeamFigures::measure(trial, arrivals, &observed.engineers);
         let early = observed.engineers.into_iter().take(trial.teams.early());
         let teams = &Vec::from_iter(early.map(|it| it.notes));
         let staleness = staleness_of(&observed.subscribers);
-        let run = trial.warm_up..trial.micros;
-        let steps =
-            (trial.range.iter()).flat_map(|it| it.steps(trial.feed.first_ts(), run.clone()));
+        let (run, first_ts) = (trial.warm_up..trial.micros, trial.feed.first_ts());
+        let steps = (trial.range.iter()).flat_map(|it| it.steps(first_ts, run.clone()));
         let after_step = |step| p99_after_step(step, arrivals, &observed.subscribers);
         let p99_ms_after_steps = Vec::from_iter(steps.map(after_step));
         let log_floor = observed.floor.map(|floor| Quantiles::of([&floor]));
@@ -167,7 +168,9 @@ impl Figures {
             unanswered_requests: totals.unanswered.load(Relaxed),
             read_errors: trial.read_errors.load(Relaxed),
             polls: Quantiles::of([&observed.polls]),
+            old_reads: observed.old_reads.map(|waits| Quantiles::of([&waits])),
             pollers: observed.pollers,
+            sinks: observed.sinks,
             peak_gateway_bytes: greatest(samples.iter().map(|it| it.gateway_bytes)),
             log_floor,
             p99_over_log_floor: log_floor.map(over_floor),

@@ -44,16 +44,20 @@ pub async fn create_schema(trial: &Trial, retention: Option<Duration>) -> Result
     }
     trial.teams.create(&connection, trial).await?;
     trial.pollers.create(&connection, trial.range).await?;
+    trial.sinks.create(trial).await?;
     Ok(created)
 }
 
 /// Gives each of the run's views this many copies of its cells.
-pub async fn set_replicas(trial: &Trial, replicas: u8) -> Result<()> {
+pub async fn set_options(trial: &Trial, replicas: u8, is_critical: bool) -> Result<()> {
     let connection = trial.connect().await?;
-    for shape in trial.shapes.iter().filter(|_| replicas > 1) {
-        let view = shape.view;
-        let sql = format!("ALTER MATERIALIZED VIEW {view} SET (replicas = {replicas})");
-        connection.batch_execute(&sql).await.context(sql)?;
+    let replicas = (replicas > 1).then(|| format!("replicas = {replicas}"));
+    let priority = is_critical.then(|| "priority = 'critical'".to_owned());
+    for option in replicas.into_iter().chain(priority) {
+        for shape in &trial.shapes {
+            let sql = format!("ALTER MATERIALIZED VIEW {} SET ({option})", shape.view);
+            connection.batch_execute(&sql).await.context(sql)?;
+        }
     }
     Ok(())
 }
@@ -62,6 +66,7 @@ pub async fn drop_schema(trial: &Trial, created: &[Definition]) -> Result<()> {
     let connection = trial.connect().await?;
     trial.teams.drop(&connection).await?;
     trial.pollers.drop(&connection).await?;
+    trial.sinks.drop(&connection).await?;
     for Definition { name, kind, .. } in created.iter().rev() {
         let force = if *kind == Kind::View { "FORCE" } else { "" };
         let sql = format!("DROP {} {name} {force}", kind.keywords());

@@ -20,6 +20,8 @@ const WINDOW_SECONDS: usize = 10;
 const FIRST_SECONDS: usize = 5;
 /// A record that is scheduled this long before a step may still first show in the step's version.
 const BEFORE_STEP_MS: u32 = 100;
+/// A fault is taken to last from the second before it until this long after.
+const FAULT_SECONDS: usize = 10;
 const MINUTE: usize = 60;
 const TARGET_MS: u64 = 2_000;
 
@@ -76,6 +78,8 @@ pub struct Staleness {
     pub second_minute_p99_ms: Option<u64>,
     pub last_minute_p99_ms: Option<u64>,
     pub worst_second_p99_ms: u64,
+    /// Without the seconds of the faults that were injected.
+    pub outside_faults_p99_ms: u64,
     /// In the warm-up too.
     pub never_shown: u64,
     /// Between two versions on one subscription.
@@ -101,6 +105,7 @@ impl Staleness {
     pub fn measure(
         feed: &Feed,
         measured: Range<usize>,
+        faults_at_s: &[usize],
         arrivals: &[Arrival],
         subscribers: &[Notes],
     ) -> Self {
@@ -143,6 +148,12 @@ impl Staleness {
         let tenth = seconds.div_ceil(10);
         let minute = |from| (seconds >= 3 * MINUTE).then(|| worst_in(from, MINUTE).p99_ms);
         let by_second = Vec::from_iter((0..seconds).map(|second| worst_in(second, 1).p99_ms));
+        let is_calm = |second: &usize| {
+            !(faults_at_s.iter())
+                .any(|at| (at.saturating_sub(1)..at + FAULT_SECONDS).contains(second))
+        };
+        let calm = (grids.iter().flatten())
+            .map(|line| Quantiles::of((0..seconds).filter(is_calm).map(|second| &line[second])));
         Self {
             overall: worst_in(0, seconds),
             streams: streams.collect(),
@@ -157,6 +168,7 @@ impl Staleness {
             second_minute_p99_ms: minute(MINUTE),
             last_minute_p99_ms: minute(seconds.saturating_sub(MINUTE)),
             worst_second_p99_ms: by_second.iter().copied().max().unwrap_or(0),
+            outside_faults_p99_ms: Quantiles::worst(calm).p99_ms,
             never_shown: missing.iter().flatten().sum(),
             longest_pause_ms: longest_gap(subscribers, measured.start, true),
             longest_resubscription_ms: longest_gap(subscribers, measured.start, false),
@@ -357,6 +369,7 @@ mod tests {
         Staleness::measure(
             &feed,
             warm_up_s..300,
+            &[150],
             &arrivals,
             &[Kind::OneKey, Kind::OverallTop].map(notes),
         )
@@ -377,6 +390,15 @@ mod tests {
             (2100, 40)
         );
         assert!(staleness.holds());
+    }
+
+    #[test]
+    fn only_the_seconds_around_a_fault_are_left_out_of_the_p99_outside_faults() {
+        let outside = |slow: Range<u32>| {
+            let delay_ms = |_, n| Some(if slow.contains(&(n / 10)) { 90 } else { 40 });
+            measure(3000, delay_ms).outside_faults_p99_ms
+        };
+        assert_eq!([149..160, 149..165, 144..160].map(outside), [40, 90, 90]);
     }
 
     #[test]

@@ -188,9 +188,16 @@ impl Display for Figures {
             line(out, "p99 in the second after a step", value)?;
         }
         line(out, "a poll's wait in ms", self.polls)?;
+        if let Some(sinks) = &self.sinks {
+            line(out, "a page's delay in ms", sinks.delay)?;
+        }
+        (self.old_reads.iter()).try_for_each(|it| line(out, "an old key's read in ms", it))?;
         if let Some(pollers) = &self.pollers {
             for (panel, waits) in &pollers.waits {
                 line(out, &format!("panel {panel:?} in ms"), waits)?;
+            }
+            for (panel, times) in &pollers.service {
+                line(out, &format!("{panel:?} on a connection"), times)?;
             }
             for (panel, ms) in &pollers.first_ms {
                 line(out, &format!("the first {panel:?}"), format!("{ms} ms"))?;
@@ -221,6 +228,7 @@ impl Display for Figures {
         }
         for (label, growth) in [
             ("resident memory", &self.footprint.memory),
+            ("frozen", &self.footprint.frozen),
             ("log", &self.footprint.log),
             ("checkpoints", &self.footprint.checkpoints),
         ] {

@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::check::Reading;
 use super::dashboards::{Dashboards, Notes};
+use super::expected::PRELOADED_WEIGHT;
 use super::faults::Fault;
 use super::floor::Floor;
 use super::meter::Meter;
@@ -25,6 +26,7 @@ use super::pollers::{self, PollFigures, Pollers};
 use super::questions::{self, Shape};
 use super::range;
 use super::report::{Figures, Report};
+use super::sinks::{SinkFigures, Sinks};
 use super::teams::{Engineers, TeamReading, Teams, Watched};
 use super::timeline::{self, SharedTimeline, Timeline};
 use super::{Args, head_start, setup};
@@ -47,6 +49,7 @@ pub struct Trial {
     pub shapes: Vec<&'static Shape>,
     pub teams: Teams,
     pub pollers: Pollers,
+    pub sinks: Sinks,
     pub timeline: SharedTimeline,
     pub range: Option<RecentRange>,
     /// The length of the run in microseconds, and of its first part, which is not measured.
@@ -67,7 +70,9 @@ pub struct Observed {
     pub engineers: Vec<Watched>,
     team_reading: Option<TeamReading>,
     pub polls: Histogram<u64>,
+    pub old_reads: Option<Histogram<u64>>,
     pub pollers: Option<PollFigures>,
+    pub sinks: Option<SinkFigures>,
     pub meter: Meter,
     pub faults: Vec<Fault>,
     pub floor: Option<Histogram<u64>>,
@@ -99,9 +104,13 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
         numeric_counts: args.settings.numeric_counts || age > BIGINT_COUNTS_LAST,
         ..args.settings.clone()
     }));
+    let preloaded: u64 = feed.streams().iter().map(|it| it.preloaded).sum();
+    let now = SystemTime::now().duration_since(UNIX_EPOCH)?;
+    let step_at = args.step_after.map(|after| (now + after).as_secs());
     let shapes = questions::shapes(&args.settings, &args.view)?;
     let mut trial = Trial {
-        is_sampled: shapes[0].second_key.is_some() && rate * age.as_secs() > args.sample_above,
+        is_sampled: shapes[0].second_key.is_some()
+            && rate * age.as_secs() + PRELOADED_WEIGHT * preloaded > args.sample_above,
         producers: Arc::new(Producers::new(
             feed.clone(),
             args.sending.clone(),
@@ -109,9 +118,10 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
         )?),
         teams: Teams::draw(args.teams, &feed, &shapes, warm_up)?,
         pollers: Pollers::draw(args.polling, &feed, &shapes, warm_up)?,
+        sinks: Sinks::listen(args.sinks).await?,
         shapes,
         timeline: SharedTimeline::default(),
-        range: args.range,
+        range: (args.range).map(|range| step_at.map_or(range, |at| range.with_step_at(at))),
         micros: warm_up + u64::from(args.seconds) * SECOND,
         warm_up,
         rows_delivered: AtomicU64::new(0),
@@ -122,9 +132,9 @@ pub async fn run(args: &Args, rate: u64, cluster_json: &Path) -> Result<Report> 
         feed,
     };
     let created = setup::create_schema(&trial, args.retention).await?;
-    let mut prepared = setup::set_replicas(&trial, args.replicas).await;
+    let mut prepared = setup::set_options(&trial, args.replicas, args.critical).await;
     if let (Ok(()), Some(length)) = (&prepared, args.head_start) {
-        prepared = head_start::send(&mut trial, length, &args.settings.announce_at).await;
+        prepared = head_start::send(&mut trial, length, &args.settings.announce_at, step_at).await;
     }
     let trial = Arc::new(trial);
     let report = async {
@@ -206,10 +216,11 @@ impl Trial {
                 pollers::run(self, start),
                 args.faults
                     .inject(cluster_json, start + Duration::from_micros(self.warm_up)),
-                async { Ok(self.time_log(start, floor).await) }
+                async { Ok(self.time_log(start, floor).await) },
+                async { Ok(super::old_reads::run(self, start).await) }
             )
         };
-        let (complete_version, readings, (), pollers, faults, floor) = tokio::select! {
+        let (complete_version, readings, (), pollers, faults, floor, old_reads) = tokio::select! {
             outcome = run => outcome?,
             never = self.keep_metering(start, &mut meter) => match never {},
         };
@@ -240,7 +251,9 @@ impl Trial {
             engineers,
             team_reading,
             polls,
+            old_reads,
             pollers,
+            sinks: self.sinks.conclude(self).await?,
             meter,
             faults,
             floor,
@@ -311,9 +324,14 @@ impl Trial {
             "records came in during the last check"
         );
         let exact = checks.iter().all(|check| check.differences.is_empty());
+        let rows_compared = checks.iter().map(|check| check.rows_compared).sum();
+        ensure!(
+            rows_compared > 0 || !exact,
+            "no row could be compared, because the views were empty whenever they were read"
+        );
         Ok(Report {
             exact,
-            rows_compared: checks.iter().map(|check| check.rows_compared).sum(),
+            rows_compared,
             checking_seconds: began.elapsed().as_secs_f64(),
             figures: exact.then(|| Figures::measure(self, observed)),
             checks,

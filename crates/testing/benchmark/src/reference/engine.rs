@@ -155,6 +155,11 @@ impl Engine {
     }
 }
 
+/// With `tables`, the table `tasks` stands for the stream `task_events`, and so on.
+pub fn over_tables_if(tables: bool, sql: &str) -> String {
+    sql.replace("_events", if tables { "s" } else { "_events" })
+}
+
 pub fn aggregated_first(definition: &str) -> Option<String> {
     let query = view_query(definition).ok()?;
     let mut forms = AGGREGATED_FIRST
@@ -169,8 +174,7 @@ pub fn aggregated_first(definition: &str) -> Option<String> {
             ..Settings::default()
         };
         let view = schema::definitions(&settings).find(|definition| definition.name == name)?;
-        // The table `tasks` stands for the stream `task_events`, and so on.
-        let mut sql = sql.replace("_events", if tables { "s" } else { "_events" });
+        let mut sql = over_tables_if(tables, sql);
         if numeric_counts {
             // The last sum is `matches`, and adds up products of counts.
             let (before, product) = sql.rsplit_once("SUM(")?;

@@ -162,6 +162,14 @@ impl Clients {
         if self.has_trimmed_input() && self.oracle.truth().may_time_fall {
             self.built_ahead.borrow_mut().push(view.name.clone());
         }
+        if self.setup.sinks {
+            let name = &view.name;
+            let options = "WITH (webhook = 'http://receiver.invalid')";
+            (self.define(format!(
+                "CREATE SINK IF NOT EXISTS {name} FROM {name} {options}"
+            )))
+            .await;
+        }
         self.views.borrow_mut().push(view.clone());
         for _ in 0..self.random.within(1..3) {
             let subject = Subject::View(view.clone(), Query::draw(&self.random));
@@ -190,7 +198,7 @@ impl Clients {
         let (end, mut altered) = (Instant::now() + duration, Vec::new());
         while Instant::now() < end {
             let names = self.oracle.truth().audit.view_names();
-            for name in names {
+            for name in names.into_iter().filter(|it| it != skewproof_query::OUTBOX) {
                 let is_new = !altered.contains(&name);
                 if is_new || self.random.chance(0.1) {
                     let replicas = 1 + u8::from(is_new || self.random.chance(0.6));
@@ -239,6 +247,9 @@ impl Clients {
 
     pub async fn drop_view(&self, name: &str) {
         (self.views.borrow_mut()).retain(|other| other.name != name);
+        if self.setup.sinks {
+            self.define(format!("DROP SINK IF EXISTS {name}")).await;
+        }
         (self.define(format!("DROP MATERIALIZED VIEW IF EXISTS {name} FORCE"))).await;
         self.world.verdict.count("views dropped", 1);
     }

@@ -146,6 +146,11 @@ impl Clients {
                 if sequence > start {
                     sleep(BETWEEN_BATCHES).await;
                 }
+                for (at, column) in stream.columns.iter().enumerate() {
+                    if column.name.starts_with(crate::altering::SPARE) {
+                        columns.insert(at, columns[2].clone());
+                    }
+                }
                 columns.truncate(stream.columns.len());
                 let records = Records {
                     stream: stream.id,

@@ -34,6 +34,8 @@ pub struct Truth {
     pub first_halt: Option<String>,
     /// Whether most clocks have been ahead, so that the versions' time may fall.
     pub may_time_fall: bool,
+    /// By each sink's name, the versions that its view has taken since it was created.
+    pub due_to_sinks: BTreeMap<String, Vec<Version>>,
     control_entries: usize,
     /// Version 1 comes first.
     prefixes: Vec<Prefix>,
@@ -58,6 +60,7 @@ impl Truth {
             audit: Audit::default(),
             first_halt: None,
             may_time_fall: false,
+            due_to_sinks: BTreeMap::new(),
             control_entries: 0,
             prefixes: Vec::new(),
             times_micros: Vec::new(),
@@ -124,6 +127,12 @@ impl Truth {
                 true => self.verdict.count("falls of time", 1),
                 false => self.verdict.broken(Promise::Forward, evidence),
             }
+        }
+        for sink in self.audit.sinks_due() {
+            self.due_to_sinks
+                .entry(sink.into())
+                .or_default()
+                .push(version);
         }
         self.prefixes.push(prefix);
         self.times_micros.push(time);

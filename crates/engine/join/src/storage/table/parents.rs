@@ -38,6 +38,7 @@ impl Table {
         while !self.lookups.is_empty() && self.unlinked_rows() >= waiting {
             let (rows, found) = (&mut [0; STRIDE], &mut [0; STRIDE]);
             let rows = self.take_unlinked(rows);
+            skewproof_slice::spend(rows.len());
             for Lookup { columns, parent } in &mut self.lookups {
                 parent.link(&self.rows, self.is_removable, columns, rows, found);
             }

@@ -32,6 +32,8 @@ pub(super) struct Spare {
     queue: VecDeque<(u64, u32)>,
     /// The rows that are in the queue, or have been taken from it and not yet released.
     queued: RowSet,
+    /// How many of those have been taken, and wait for a pinned version to go.
+    pinned: usize,
     /// How many rows were in use after the last removals.
     used: usize,
     /// Whether a row has been removed since the last look for pages to give back.
@@ -123,15 +125,26 @@ impl Table {
         self.spare.queued.contains(row)
     }
 
-    /// How many rows have a key, and are not in the queue.
+    /// How many rows have a key, and are not waiting to be removed.
     pub fn kept_rows(&self) -> usize {
-        self.used_rows() - self.vacancies()
+        self.used_rows() - self.vacancies() - self.spare.pinned
+    }
+
+    /// Says how many rows have been taken from the queue, and wait for pinned versions to go.
+    pub fn set_pinned_vacancies(&mut self, rows: usize) {
+        self.spare.pinned = rows;
     }
 
     /// About the memory that the kept rows do not need.
     pub fn spare_bytes(&self) -> usize {
         let rows = (self.rows.bytes()).saturating_sub(self.kept_rows() * self.rows.row_bytes());
-        rows + self.index.spare_bytes(self.kept_rows()) + self.spare.bytes()
+        let parents = || self.lookups.iter().map(|it| &it.parent);
+        let beside = self.usage.bytes() + parents().map(|it| it.chains.bytes()).sum::<usize>();
+        let kept = self.kept_rows() as f64 / f64::from(self.rows.len().max(1));
+        rows + (beside as f64 * (1.0 - kept)) as usize
+            + parents().map(|it| it.spare_bytes()).sum::<usize>()
+            + self.index.spare_bytes(self.kept_rows())
+            + self.spare.bytes()
     }
 
     /// How many rows are in the queue.
@@ -152,6 +165,19 @@ impl Table {
             queue.shrink_to(MIN_REMOVALS.max(queue.capacity() / 2));
         }
         rows
+    }
+
+    /// Takes from the end of the queue, beyond its first `earlier` rows, those that pass a test.
+    pub fn take_newest_vacancies(&mut self, earlier: usize, passes: &[bool]) -> Vec<u32> {
+        let newest = self.spare.queue.drain(earlier..).zip(passes);
+        let (taken, left): (Vec<_>, Vec<_>) = newest.partition(|it| *it.1);
+        self.spare.queue.extend(left.into_iter().map(|it| it.0));
+        Vec::from_iter(taken.into_iter().map(|((_, row), _)| row))
+    }
+
+    /// The rows in the queue, beyond its first `earlier`.
+    pub fn newest_vacancies(&self, earlier: usize) -> impl Iterator<Item = u32> {
+        self.spare.queue.range(earlier..).map(|it| it.1)
     }
 
     /// Keeps a row that was taken from the queue.

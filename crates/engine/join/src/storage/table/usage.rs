@@ -1,6 +1,6 @@
 //! What a table notes of its rows once its cell may freeze them. See [`crate::cold`].
 
-use crate::storage::{NO_ROW, PAGE_ROWS, RowSet};
+use crate::storage::{NO_ROW, PAGE_ROWS, RowSet, prefetch};
 
 #[derive(Default)]
 pub(crate) struct Usage {
@@ -41,6 +41,11 @@ impl Usage {
     #[inline]
     pub fn written_at(&self, row: u32) -> u16 {
         self.written_at.get(row as usize).copied().unwrap_or(0)
+    }
+
+    #[inline]
+    pub fn prefetch(&self, row: u32) {
+        prefetch(self.written_at.as_ptr().wrapping_add(row as usize));
     }
 
     pub fn has_all_children(&self, row: u32) -> bool {

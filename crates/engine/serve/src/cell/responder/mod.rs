@@ -51,7 +51,7 @@ impl Default for PageLimits {
         Self {
             rows_by_index: 16 << 10,
             rows_scanned: 256 << 10,
-            rows_gathered: 256,
+            rows_gathered: 16,
         }
     }
 }
@@ -207,7 +207,7 @@ impl Responder {
             return Ok(Progress::Aggregating(Box::new(aggregator), answer.into()));
         }
         let mut task = Task::new(request.page, request.chain.is_some(), answer);
-        task.is_filter_outdated = self.apply_commands(local, request.commands, &mut task)?;
+        task.has_closed = self.apply_commands(local, request.commands, &mut task)?;
         for following in &request.following {
             self.follow(local, following, &mut task.wanted)?;
         }
@@ -223,7 +223,7 @@ impl Responder {
         Ok(Progress::Watching(Box::new(task)))
     }
 
-    /// Puts the watches that are opened in `new`. Returns whether any was opened or closed.
+    /// Puts the watches that are opened in `new`. Returns whether any was closed.
     fn apply_commands(
         &mut self,
         local: Local<'_>,
@@ -233,9 +233,10 @@ impl Responder {
         let (seed, mut closed) = (&local.view.seed, BTreeSet::new());
         for (id, command) in commands {
             if matches!(command, WatchCommand::Open { .. } | WatchCommand::Close) {
-                (self.watches.iter_mut()).for_each(|all| drop(all.remove(id, seed)));
-                new.remove(&id);
-                closed.insert(id);
+                let old = (self.watches.iter_mut()).find_map(|all| all.remove(id, seed));
+                if old.or(new.remove(&id)).is_some() || matches!(command, WatchCommand::Close) {
+                    closed.insert(id);
+                }
             }
             match command {
                 WatchCommand::Open { search, .. } if !search.suits(local.view) => {
@@ -295,8 +296,8 @@ impl Responder {
         let keys = Vec::from_iter((0..begun.len()).map(|at| &keys[at * width..][..width]));
         let found = keys.iter().zip(local.reading.may_have(&keys));
         for ((&id, &margin), (&key, may_be_here)) in begun.iter().zip(margins).zip(found) {
-            self.followed
-                .add_spanning(id, hash_key(key, &local.view.seed), margin);
+            let kept = local.reading.may_freeze().then(|| key.into());
+            (self.followed).add_spanning(id, (hash_key(key, &local.view.seed), kept), margin);
             if may_be_here {
                 wanted.entry(id).or_default().insert(key.into());
             }
@@ -304,13 +305,29 @@ impl Responder {
         Ok(())
     }
 
-    fn update_filter(&mut self, local: Local<'_>, new: &BTreeMap<WatchId, Watch>) {
-        let watches = || (self.watches.iter().flat_map(Directory::iter)).chain(new.values());
-        let rankings = watches().filter_map(|watch| watch.ranking);
-        self.filter.rankings = rankings.collect::<Set<_>>().into_iter().collect();
-        self.filter.wants_all = watches().any(|watch| watch.wants_everything(local));
-        let is_cheap = watches().all(Watch::is_cheap);
-        self.rows_per_step = if is_cheap { STRIDE } else { 1 };
+    /// Has the filter serve the `new` watches too. The others are looked at only if one `has_closed`.
+    fn update_filter(
+        &mut self,
+        local: Local<'_>,
+        new: &BTreeMap<WatchId, Watch>,
+        has_closed: bool,
+    ) {
+        let is_afresh = has_closed || self.watches.iter().all(Directory::is_empty);
+        if is_afresh {
+            self.filter.rankings.clear();
+            self.filter.compared = 0;
+            (self.filter.wants_all, self.rows_per_step) = (false, STRIDE);
+        }
+        let old = self.watches.iter().filter(|_| is_afresh);
+        let rankings = &mut self.filter.rankings;
+        for watch in old.flat_map(Directory::iter).chain(new.values()) {
+            rankings.extend(watch.ranking.filter(|it| !rankings.contains(it)));
+            self.filter.wants_all |= watch.wants_everything(local);
+            self.filter.compared |= watch.compared();
+            if !watch.is_cheap() {
+                self.rows_per_step = 1;
+            }
+        }
     }
 }
 

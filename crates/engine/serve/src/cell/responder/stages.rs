@@ -25,6 +25,8 @@ use crate::{Key, Set};
 
 /// An entry that is seen costs about as much as this many rows that are passed over.
 const ROWS_PER_ENTRY_SEEN: usize = 16;
+/// The same for probing a row's sides.
+const ROWS_PER_PROBE: usize = 6;
 /// Reading a frozen row costs about as much as passing over this many more.
 const ROWS_PER_FROZEN_ROW: usize = 8;
 /// An index may lead to one frozen row in this many, since a scan could have to read them all.
@@ -40,7 +42,9 @@ pub(super) struct Task {
     pub new: BTreeMap<WatchId, Watch>,
     /// Those that it loosens. They join the new ones once they have been shown the changes.
     pub loosened: Vec<WatchId>,
-    pub is_filter_outdated: bool,
+    /// Whether it closes any.
+    pub has_closed: bool,
+    is_filter_outdated: bool,
     /// The newly followed groups that this cell may have parts of.
     pub wanted: BTreeMap<WatchId, Set<Key>>,
     /// The watches that may have something to report.
@@ -84,7 +88,8 @@ impl Task {
             since: 0,
             new: BTreeMap::new(),
             loosened: Vec::new(),
-            is_filter_outdated: false,
+            has_closed: false,
+            is_filter_outdated: true,
             wanted: BTreeMap::new(),
             dirty: Vec::new(),
             rows_by_index: 0,
@@ -202,7 +207,7 @@ impl Responder {
             task.new.extend(watch.map(|watch| (id, watch)));
         }
         if std::mem::take(&mut task.is_filter_outdated) {
-            self.update_filter(local, &task.new);
+            self.update_filter(local, &task.new, task.has_closed);
         }
         let Some((id, mut watch)) = task.new.pop_first() else {
             return Stage::Scan {
@@ -266,6 +271,7 @@ impl Responder {
         let pass = &mut Pass::new(local, scanning, &mut self.followed, &mut task.dirty);
         self.filter.observe_ids(local.reading, ids, pass);
         work += *rows + pass.seen * ROWS_PER_ENTRY_SEEN;
+        work += pass.prefiltered.saturating_sub(*rows) * ROWS_PER_PROBE;
         reported += pass.reported;
         if self.scan_below == 0 {
             for mut watch in std::mem::take(&mut self.watches[SCANNING]).into_watches() {

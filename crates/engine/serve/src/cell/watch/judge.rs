@@ -138,7 +138,7 @@ impl Watch {
         }
     }
 
-    fn judge_whole(
+    pub(super) fn judge_whole(
         &mut self,
         local: Local<'_>,
         key: &[Value],

@@ -16,13 +16,14 @@
 //! the last of them, and says so in the report.
 
 mod judge;
+pub(crate) mod listing;
 mod prefilter;
 
 use std::sync::Arc;
 
 use skewproof_aggregate::Group;
 use skewproof_join::{Bounds, Entry, HeavyKey};
-use skewproof_query::Value;
+use skewproof_query::{OnError, Value};
 
 use self::judge::Candidate;
 use crate::cell::followed::Followed;
@@ -35,7 +36,7 @@ use crate::protocol::search::{Found, Parts, Search};
 use crate::protocol::{WatchId, WatchReport};
 use crate::ranking::rank::{self, Rank, is_within};
 use crate::ranking::tally::Ceilings;
-use crate::ranking::{Ranking, Reminders, Scorer, Scores};
+use crate::ranking::{Ranking, Reminders, Scorer, Scores, Want};
 use crate::{Key, Map, Set};
 
 #[derive(Default)]
@@ -107,6 +108,15 @@ impl Watch {
         &self.search.keys
     }
 
+    /// The bits of some aggregates, if a change that leaves those the same is no news. Otherwise zero.
+    pub fn compared(&self) -> u64 {
+        let search = &self.search;
+        match search.parts == Parts::Absent && search.on_error == OnError::Fail {
+            true => search.extremes_read,
+            false => 0,
+        }
+    }
+
     pub fn is_cheap(&self) -> bool {
         self.search.is_cheap
     }
@@ -168,11 +178,12 @@ impl Watch {
     }
 
     /// Looks at an entry that may have changed, and that may or may not match the fixed keys.
+    /// It comes with the bits of the aggregates that have not.
     /// Returns the changes, however small, after which it must be shown the entry again.
     pub fn observe(
         &mut self,
         local: &Local<'_>,
-        entry: Entry<'_>,
+        (entry, same): (Entry<'_>, u64),
         key: &[Value],
         handle: &GroupHandle<'_>,
         followed: &mut Followed,
@@ -195,10 +206,21 @@ impl Watch {
         {
             return reminders;
         }
+        // A whole group is news only once it is within the threshold.
+        let least = self.least_score;
+        if !is_minded
+            && score < least
+            && self.span(local, handle) == 1
+            && let Some(scorer) = self.scorer(local)
+        {
+            return scorer.reminders(scores, least);
+        }
         let is_close = drifted == ceiling || self.is_news(local, handle, drifted);
         if local.has_distinct() {
             self.touch(key, entry.id());
-        } else if is_minded || score == ceiling || self.is_news(local, handle, score) {
+        } else if (self.compared() == 0 || self.compared() & !same != 0)
+            && (is_minded || score == ceiling || self.is_news(local, handle, score))
+        {
             self.is_dirty = true;
             let group = Group::new(&[], entry.partial());
             if self.judge(*local, key, handle, &group, followed) {
@@ -280,9 +302,18 @@ impl Watch {
         (self.ranking == Some(ranking)).then_some(self.least_news)
     }
 
+    /// The entries that could be news if they appeared, other than those that are followed.
+    pub fn wants_of_new(&self, local: Local<'_>) -> impl Iterator<Item = Want> + use<'_> {
+        let ranking = self.ranking.filter(|_| !local.has_distinct());
+        self.keys().slices().map(move |fixed| Want {
+            fixed: fixed.map(|(key, value)| (key, value.clone())).collect(),
+            least: ranking.map(|it| (it, self.least_news)),
+        })
+    }
+
     /// Whether an entry in a frozen block could be news.
     pub fn may_want_block(&mut self, local: &Local<'_>, bounds: Bounds<'_>) -> bool {
-        let score = (self.scorer(local)).map_or(f64::INFINITY, |it| it.block_bound(bounds, 1.0));
+        let score = (self.scorer(local)).map_or(f64::INFINITY, |it| it.block_bound(bounds, 0, 1.0));
         score >= self.least_news && local.may_have(bounds, self.keys())
     }
 

@@ -16,7 +16,7 @@ pub(crate) use self::rounds::{Receiver, RoundError};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::{Following, WatchCommand, WatchId};
 use crate::ranking::tally::Margin;
-use crate::{Cells, Map};
+use crate::{Cells, Map, Set};
 
 #[derive(Debug, Default)]
 struct Link {
@@ -62,10 +62,42 @@ impl Link {
 /// How the cells have changed since the last version, when most of them have not.
 pub(crate) struct Replacement {
     pub old_plan: Arc<Plan>,
-    /// For each cell, whether some of its groups may have moved.
-    pub disturbed: Vec<bool>,
     /// For each place, whether a new cell has it.
     pub replaced: Vec<bool>,
+    /// Each group key and fingerprint whose split has changed. `None` if more than those has changed.
+    moved: Option<Set<(usize, u64)>>,
+    seed: Seed,
+}
+
+impl Replacement {
+    fn new(view: &View, old_plan: Arc<Plan>, plan: &Plan, replaced: Vec<bool>) -> Self {
+        let keys = Vec::from_iter(view.keys[..view.group_keys].iter().map(Expr::as_column));
+        let grouped = Vec::from_iter(keys.iter().copied().flatten());
+        let moves_only_keys = old_plan.is_decided_by(&grouped) == plan.is_decided_by(&grouped)
+            && old_plan
+                .moved_by(plan)
+                .all(|(variable, _)| grouped.contains(&variable));
+        let moved = old_plan.moved_by(plan).flat_map(|(variable, value)| {
+            let showing = keys
+                .iter()
+                .enumerate()
+                .filter(move |(_, it)| **it == Some(variable));
+            showing.map(move |(key, _)| (key, value))
+        });
+        Self {
+            moved: moves_only_keys.then(|| moved.collect()),
+            seed: view.seed,
+            replaced,
+            old_plan,
+        }
+    }
+
+    /// Whether the groups with these values for these keys may have other cells now, all taken together.
+    pub fn may_move<'a>(&self, mut fixed: impl Iterator<Item = (usize, &'a Value)>) -> bool {
+        (self.moved.as_ref()).is_none_or(|moved| {
+            fixed.any(|(key, value)| moved.contains(&(key, value.fingerprint(&self.seed))))
+        })
+    }
 }
 
 /// The links to all the cells of one plan. After a round that is cancelled, or that fails in any way
@@ -89,6 +121,8 @@ pub(crate) struct Links {
     /// The cell that has the view's failed records, if they would fail it. It must always be asked.
     failed_records: Option<CellIndex>,
     pub on_error: OnError,
+    /// Whether no reader waits for the scans, which then take smaller pages.
+    pub is_unhurried: bool,
     /// See [`Cells::max_listed_values`].
     pub max_listed_values: usize,
     /// By the latest answer of each cell that has any.
@@ -111,6 +145,7 @@ impl Links {
             asks_all: any_cell_can_fail(view, on_error),
             failed_records: cell_of_failed_records(view, cells.plan(), on_error),
             on_error,
+            is_unhurried: false,
             max_listed_values: cells.max_listed_values(),
             scoped_failures: Map::default(),
         }
@@ -188,11 +223,7 @@ impl Links {
         }
         self.failed_records = cell_of_failed_records(view, cells.plan(), self.on_error);
         let old_plan = std::mem::replace(&mut self.plan, cells.shared_plan());
-        Some(Replacement {
-            disturbed: old_plan.disturbed_by(&self.plan),
-            old_plan,
-            replaced,
-        })
+        Some(Replacement::new(view, old_plan, &self.plan, replaced))
     }
 
     /// Queues a command. Each `Open` must be matched by a `Close`, also before opening again.

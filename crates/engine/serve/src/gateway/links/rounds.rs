@@ -21,6 +21,8 @@ use crate::{Cells, Responses, Set, Unavailable};
 const ONE_OFF_ITEMS: usize = 32 << 10;
 /// The same for the scans of subscriptions, whose other selections wait while it reads them.
 const STANDING_ITEMS: usize = 256 << 10;
+/// The same for scans that no reader waits for. Reading so many takes about 10 ms.
+const UNHURRIED_ITEMS: usize = 64 << 10;
 /// The most items that a scan adds to one cell's answer.
 const MAX_ITEMS: usize = 8 << 10;
 const MAX_STANDING_ITEMS: usize = 16 << 10;
@@ -154,8 +156,12 @@ impl Links {
             .filter(|&cell| self.links[cell].is_urgent && self.links[cell].broken.is_none())
             .collect();
         let scanning = asked.iter().filter(|&&cell| self.links[cell].may_scan());
+        let standing_items = match self.is_unhurried {
+            true => UNHURRIED_ITEMS,
+            false => STANDING_ITEMS,
+        };
         let items = match self.is_standing {
-            true => MAX_STANDING_ITEMS.min(STANDING_ITEMS / scanning.count().max(1)),
+            true => MAX_STANDING_ITEMS.min(standing_items / scanning.count().max(1)),
             false => MAX_ITEMS.min(ONE_OFF_ITEMS / asked.len().max(1)),
         };
         let requests = asked

@@ -22,6 +22,7 @@ impl Standing {
     /// Has `subscriber` sent the rows of `selection`, which is a selection from this view.
     pub fn admit(&mut self, selection: Selection, mut subscriber: Subscriber) {
         self.clear_if_idle();
+        self.has_newcomers = true;
         let (family, bound) = Family::of(&selection).unzip();
         subscriber.bound = bound;
         match (family, self.ids.get(&selection)) {

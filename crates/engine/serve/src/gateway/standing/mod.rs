@@ -69,6 +69,7 @@ pub struct Standing {
     version: Option<u64>,
     /// The latest version that any reader may have been sent.
     tried: u64,
+    has_newcomers: bool,
 }
 
 impl Standing {
@@ -93,6 +94,7 @@ impl Standing {
             links: None,
             version: None,
             tried: 0,
+            has_newcomers: false,
         }
     }
 
@@ -154,6 +156,11 @@ impl Standing {
         (self.selections.values().rev()).all(|shared| shared.is_unused(self.tried))
     }
 
+    /// Whether a subscriber has come since the last advance. Another to the same version would serve it.
+    pub fn has_newcomers(&self) -> bool {
+        self.has_newcomers
+    }
+
     /// The version last advanced to. The next advance is cheaper if cells can still read it.
     pub fn version(&self) -> Option<u64> {
         self.version
@@ -188,7 +195,7 @@ impl Standing {
                 "subscriptions are past this version".to_owned(),
             ));
         }
-        self.tried = cells.version();
+        (self.tried, self.has_newcomers) = (cells.version(), false);
         // Every search must be opened again if `on_error` has been altered.
         let links = (self.links.take()).filter(|links| links.on_error == cells.on_error());
         let mut kept = links.and_then(|links| self.carry_over(links, cells));
@@ -251,9 +258,11 @@ impl Standing {
             return (ahead == cells.version() && links.lead_to(cells)).then_some(links);
         } else if !links.lead_to(cells) {
             let replacement = links.pass_to(&self.view, cells)?;
-            self.activate_all();
-            for shared in self.selections.values_mut().filter(|shared| shared.is_open) {
-                shared.has_news |= shared.tracker.replace_cells(&replacement, &mut links);
+            for (id, shared) in &mut self.selections {
+                if shared.is_open && shared.tracker.replace_cells(&replacement, &mut links) {
+                    (shared.has_news, shared.is_active) = (true, true);
+                    self.active.insert(*id);
+                }
             }
         }
         Some(links)
@@ -393,5 +402,9 @@ impl Standing {
         for id in unused {
             self.remove(id, Some(links));
         }
+        links.is_unhurried = !self
+            .ids_of(SharedSelection::is_unready_successor)
+            .is_empty()
+            && self.ids_of(SharedSelection::awaits_scan).is_empty();
     }
 }

@@ -41,7 +41,7 @@ use skewproof_aggregate::{Count, Group};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Row, Selection, Shape, SqlError, Value};
 
-use crate::gateway::compile::{compile, fixed_keys};
+use crate::gateway::compile::{compile, extremes_read, fixed_keys};
 use crate::gateway::held::{Held, check_copies, narrow};
 use crate::gateway::limit::{apply_limit, has_limit_or_offset, wanted};
 use crate::gateway::links::Links;
@@ -179,6 +179,7 @@ impl Tracker {
     pub fn standing(id: WatchId, selection: Selection, hidden_columns: usize) -> Self {
         let (mut compiled, threshold) = compile(&selection);
         compiled.packs_rows = !has_limit_or_offset(&selection);
+        compiled.extremes_read = extremes_read(&selection);
         compiled.is_slice &= selection.view.shape == Shape::Total;
         let mut tracker = Self::of_search(id, selection, compiled, threshold);
         tracker.held.hidden_columns = hidden_columns;
@@ -213,7 +214,9 @@ impl Tracker {
             .iter()
             .filter_map(Expr::as_column)
             .collect();
-        let is_whole = cells.len() == 1 || plan.is_decided_by(&grouped);
+        let adds_copies =
+            view.shape == Shape::Bag && self.compiled.packs_rows && !self.compiled.is_volatile;
+        let is_whole = adds_copies || cells.len() == 1 || plan.is_decided_by(&grouped);
         // A cell hides a table's deletions from any row that it finishes itself.
         let wants_deletions = view.table().is_some() && view.having.is_none();
         if is_whole && view.shape != Shape::Total && !wants_deletions {
@@ -307,7 +310,7 @@ impl Tracker {
         for (key, outcome) in report.rows.into_iter().filter(|it| is_valid(&it.0)) {
             self.held.set_whole(cell, key, outcome);
         }
-        self.held.set_packed(cell, &report.packed);
+        self.held.set_packed(cell, &report.packed, view.shape);
         let changes = report.parts.take_changes();
         for (key, changes) in changes.into_iter().filter(|it| is_valid(&it.0)) {
             // The cell mistook this group for a followed one. Changes alone do not bound its rank.

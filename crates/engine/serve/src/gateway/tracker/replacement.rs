@@ -4,53 +4,74 @@
 //! lay in is then replaced, or sheds the group and shows its watches whatever is left of it as a change.
 //! All else that a kept cell has reported still holds, and any rows that it gains are ordinary changes.
 //! So it is enough to forget the moved groups and what the replaced cells said, and to open the search in
-//! the new cells. Packed rows and margins are not mended in that way: a search that has them is opened again.
+//! the new cells. A search that holds no moved group and has no new cell, as most do, is left alone.
 
 use skewproof_hypercube::Plan;
+use skewproof_query::Value;
 
 use super::Tracker;
-use crate::Key;
 use crate::gateway::held::GroupLocation;
 use crate::gateway::links::{Links, Replacement};
 use crate::protocol::WatchCommand;
+use crate::protocol::packed_rows::unpack_key;
 use crate::protocol::search::{Parts, cells_meeting};
 
 impl Tracker {
     /// Forgets what replaced cells have said, and opens the search in their successors. Returns
     /// whether it concerned any.
     pub fn replace_cells(&mut self, replacement: &Replacement, links: &mut Links) -> bool {
-        let Replacement {
-            old_plan,
-            replaced,
-            disturbed,
-        } = replacement;
+        let (old_plan, replaced) = (&replacement.old_plan, &replacement.replaced);
+        let is_touched = |key: &[Value]| replacement.may_move(key.iter().enumerate());
+        // A cell tells of each whole row that leaves it, so those that stay whole need not be forgotten.
+        let may_scatter = self.search.parts != Parts::Absent;
+        let mut groups =
+            (self.held.groups.keys().chain(self.nominees.keys())).chain(self.tally.margins.keys());
+        if !(self.cells.iter().any(|cell| replaced[*cell])
+            || (self.compiled.keys.slices()).any(|fixed| replacement.may_move(fixed))
+            || groups.any(|key| is_touched(key))
+            || (may_scatter && self.held.len() > self.held.groups.len()))
+        {
+            return false;
+        }
         let (new, kept): (Vec<_>, Vec<_>) = self.cells.iter().partition(|cell| replaced[**cell]);
-        let sheds = |cell: usize| disturbed[cell] && !replaced[cell];
-        let cannot_mend = kept.iter().any(|cell| sheds(*cell))
-            && (!self.tally.margins.is_empty() || self.held.has_packed_from(sheds));
-        if cannot_mend || self.reach(old_plan) != self.reach(links.plan()) {
+        if self.reach(old_plan) != self.reach(links.plan()) {
             links.send(&kept, self.id, &WatchCommand::Close);
             self.open(links);
             return true;
-        } else if new.is_empty() && !kept.iter().any(|cell| disturbed[*cell]) {
-            return false;
         }
         self.open_in(&new, links);
-        self.held.forget_packed(|cell| replaced[cell]);
+        let view = self.selection.view.clone();
+        let meeting =
+            |plan: &Plan, key: &[Value]| cells_meeting(&view, plan, key.iter().enumerate());
+        self.held.forget_packed(|cell, key| {
+            let key = (may_scatter && !replaced[cell]).then(|| unpack_key(key));
+            let moved = key.filter(|key| {
+                is_touched(key) && meeting(old_plan, key) != meeting(links.plan(), key)
+            });
+            let release = moved.map(|key| WatchCommand::Release(key.into()));
+            release
+                .inspect(|it| links.send(&[cell], self.id, it))
+                .is_some()
+                || replaced[cell]
+        });
         for cell in &new {
             self.tally.forget_cell(*cell);
             self.scanning.remove(cell);
         }
-        let view = self.selection.view.clone();
-        for (key, margin) in &self.tally.margins {
-            let before = cells_meeting(&view, old_plan, key.iter().enumerate());
-            let mut cells = self.cells_of(key, links);
-            cells.retain(|cell| replaced[*cell] || before.binary_search(cell).is_err());
-            links.follow(cells, self.id, key, Some(*margin));
+        for (key, margin) in std::mem::take(&mut self.tally.margins) {
+            let (cells, kept): (Vec<_>, Vec<_>) =
+                (meeting(old_plan, &key).into_iter()).partition(|cell| replaced[*cell]);
+            if is_touched(&key) && meeting(old_plan, &key) != meeting(links.plan(), &key) {
+                links.end_margin(kept, self.id, &key);
+                self.tally.suspect(key);
+                continue;
+            } else if !cells.is_empty() {
+                links.follow(cells, self.id, &key, Some(margin));
+            }
+            self.tally.margins.insert(key, margin);
         }
         links.share_following();
         let is_followed = self.search.parts != Parts::Streamed;
-        let meeting = |plan: &Plan, key: &Key| cells_meeting(&view, plan, key.iter().enumerate());
         (self.nominees).retain(|key, _| meeting(old_plan, key) == meeting(links.plan(), key));
         for key in Vec::from_iter(self.held.groups.keys().cloned()) {
             let old = meeting(old_plan, &key);

@@ -5,12 +5,11 @@ use std::io;
 use arrow::array::{RecordBatch, RecordBatchReader};
 use arrow::compute::concat_batches;
 use arrow::error::ArrowError;
-use arrow::ipc::reader::StreamReader;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use skewproof_columnar::{arrow_stream, parquet_file};
 use skewproof_input::MAX_RECORDS_BYTES;
 use skewproof_query::{Stream, contain};
 
@@ -99,12 +98,9 @@ fn open(
     body: Bytes,
 ) -> Result<Box<dyn RecordBatchReader>, ArrowError> {
     if format == Format::Arrow {
-        return Ok(Box::new(StreamReader::try_new(
-            io::Cursor::new(body),
-            None,
-        )?));
+        return Ok(Box::new(arrow_stream(io::Cursor::new(body))?));
     }
-    let file = ParquetRecordBatchReaderBuilder::try_new(body)?;
+    let file = parquet_file(body)?;
     let is_wanted =
         |name: &str| target.unknown == Unknown::Error || target.names.find(name, 0).is_some();
     let wanted = (file.schema().fields().iter().enumerate()).filter(|it| is_wanted(it.1.name()));

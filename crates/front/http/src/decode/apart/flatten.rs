@@ -98,6 +98,9 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
         (DataType::Utf8 | DataType::LargeUtf8 | DataType::Utf8View | DataType::Null, _) => {
             Ok(array)
         }
+        (DataType::Binary | DataType::LargeBinary | DataType::BinaryView, Type::Jsonb) => {
+            Err("bytes; send JSON as a string".into())
+        }
         (_, Type::Jsonb) => documents(&array).map_err(|error| error.to_string()),
         (DataType::FixedSizeBinary(16), Type::Uuid) => {
             let text =
@@ -116,7 +119,7 @@ fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
     let options = EncoderOptions::default()
         .with_explicit_nulls(true)
-        .with_encoder_factory(Arc::new(EveryFloat));
+        .with_encoder_factory(Arc::new(EveryValue));
     let mut encoder = make_encoder(&field, array, &options)?;
     let (mut documents, mut json) = (StringBuilder::new(), Vec::new());
     for row in 0..array.len() {
@@ -131,31 +134,31 @@ fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(documents.finish()))
 }
 
-/// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write null.
+/// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write null. It would also
+/// write a NULL among a dictionary's values as an empty text.
 #[derive(Debug)]
-struct EveryFloat;
+struct EveryValue;
 
-struct Floats(StringArray);
+struct Written(StringArray);
 
-impl EncoderFactory for EveryFloat {
+impl EncoderFactory for EveryValue {
     fn make_default_encoder<'a>(
         &self,
         _: &'a FieldRef,
         array: &'a dyn Array,
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
-        if !array.data_type().is_floating() {
-            return Ok(None);
-        }
-        let texts = Floats(cast(array, &DataType::Utf8)?.as_string().clone());
-        Ok(Some(NullableEncoder::new(
-            Box::new(texts),
-            array.nulls().cloned(),
-        )))
+        let texts = match array.data_type() {
+            DataType::Dictionary(_, values) => documents(&cast(array, values)?)?,
+            ty if ty.is_floating() => cast(array, &DataType::Utf8)?,
+            _ => return Ok(None),
+        };
+        let encoder = Box::new(Written(texts.as_string().clone()));
+        Ok(Some(NullableEncoder::new(encoder, texts.nulls().cloned())))
     }
 }
 
-impl Encoder for Floats {
+impl Encoder for Written {
     fn encode(&mut self, row: usize, out: &mut Vec<u8>) {
         out.extend_from_slice(match self.0.value(row) {
             "NaN" => b"\"NaN\"",

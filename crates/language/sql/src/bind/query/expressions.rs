@@ -40,7 +40,16 @@ impl Extension for Planner<'_> {
                 "a cast to integer of what may be a \"char\"",
             ));
         }
-        self.with_ids_converted(written, term)
+        let mut term = self.with_ids_converted(written, term)?;
+        // A plain view has a text of its own, in which a constant's place means something else.
+        if let (Some(slots), Term::Typed(bound, _), false) =
+            (self.slots, &mut term, self.is_in_plain_view)
+        {
+            let clause = self.block.clause.name;
+            let is_condition = matches!(clause, "WHERE" | "HAVING") || clause.starts_with("JOIN");
+            slots.borrow_mut().make(written, bound, is_condition);
+        }
+        Ok(term)
     }
 
     fn scope(&self) -> &Scope {

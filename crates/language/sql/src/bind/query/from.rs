@@ -238,6 +238,10 @@ impl Planner<'_> {
                 let bound = self.plain_view(&view)?;
                 return self.derived(bound, first_column, name.clone(), alias);
             }
+            // The parser takes this word for a name, and the real one for its alias.
+            None if parts.join(".") == "only" && alias.is_some() => {
+                return Err(SqlError::unsupported("ONLY before a table's name"));
+            }
             None => return Err(SqlError::no_relation(&parts.join("."))),
         };
         let mut names = Named::columns(&columns, self.next_column);
@@ -247,7 +251,10 @@ impl Planner<'_> {
         // `*` gives the hidden key, but no client can write this name.
         (names.iter_mut().skip(visible)).for_each(|hidden| hidden.name = WITH_ROW_ID.into());
         let columns = columns.iter().map(|_| self.new_column());
-        let columns = columns.collect::<Result<_, _>>()?;
+        let columns = columns.collect::<Result<Vec<_>, _>>()?;
+        if let Source::Table(table) = &source {
+            self.note_kinds(table, &columns);
+        }
         Ok((
             Plan::Scan { source, columns },
             aliased(name.clone(), alias, names)?,

@@ -56,6 +56,8 @@ pub(super) struct Grouping<'p, 'a> {
     keys: Vec<(ColumnId, Expr)>,
     /// The columns of FROM that are not keys, and so have no value in a group.
     ungrouped: BTreeSet<ColumnId>,
+    /// Those of them whose table has its whole primary key among the keys. Each becomes a key if it is read.
+    determined: Vec<(ColumnId, Expr)>,
     /// Computed columns that have been rewritten, so that equal expressions stay equal.
     rewritten: Vec<(ColumnId, Expr)>,
 }
@@ -75,8 +77,10 @@ impl<'p, 'a> Grouping<'p, 'a> {
                 Ok((id, key))
             }
         });
+        let keys = keys.collect::<Result<_, SqlError>>()?;
         Ok(Self {
-            keys: keys.collect::<Result<_, SqlError>>()?,
+            keys,
+            determined: determined(input, &ungrouped),
             planner,
             ungrouped,
             rewritten: Vec::new(),
@@ -114,8 +118,8 @@ impl<'p, 'a> Grouping<'p, 'a> {
             return Ok(done.clone());
         }
         let original = &self.planner.computed[&id];
-        original.outer.iter().try_for_each(|&id| self.check(id))?;
-        let mut args = original.args.clone();
+        let (outer, mut args) = (original.outer.clone(), original.args.clone());
+        outer.into_iter().try_for_each(|id| self.check(id))?;
         for (_, arg) in &mut args {
             *arg = self.rewrite(arg)?;
         }
@@ -137,11 +141,38 @@ impl<'p, 'a> Grouping<'p, 'a> {
         Ok(done)
     }
 
-    fn check(&self, id: ColumnId) -> Result<(), SqlError> {
+    fn check(&mut self, id: ColumnId) -> Result<(), SqlError> {
+        if let Some(at) = self.determined.iter().position(|it| it.0 == id) {
+            self.keys.push(self.determined.swap_remove(at));
+            self.ungrouped.remove(&id);
+        }
         if !self.ungrouped.contains(&id) {
             return Ok(());
         }
         let name = self.planner.block.scope.name_of(id).unwrap_or_default();
         Err(SqlError::ungrouped(&name))
+    }
+}
+
+/// The `ungrouped` columns of each table in a FROM whose primary key has none of them.
+fn determined(from: &Plan, ungrouped: &BTreeSet<ColumnId>) -> Vec<(ColumnId, Expr)> {
+    match from {
+        Plan::Scan {
+            source: crate::plan::Source::View(selection),
+            columns,
+        } if let Some(table) = selection.view.table().filter(|it| !it.key.is_empty())
+            && table
+                .key
+                .iter()
+                .all(|at| !ungrouped.contains(&columns[*at])) =>
+        {
+            let others = (columns.iter().zip(&table.columns)).filter(|it| ungrouped.contains(it.0));
+            Vec::from_iter(others.map(|(id, column)| (*id, Expr::Column(*id, column.ty))))
+        }
+        Plan::Filter { .. } | Plan::Join { .. } | Plan::FullJoin { .. } => {
+            let inputs = from.inputs().into_iter();
+            inputs.flat_map(|it| determined(it, ungrouped)).collect()
+        }
+        _ => Vec::new(),
     }
 }

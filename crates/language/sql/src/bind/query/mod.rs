@@ -21,7 +21,7 @@ mod set_operations;
 mod subqueries;
 mod windows;
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::ControlFlow;
 use std::rc::Rc;
@@ -51,7 +51,19 @@ pub(crate) fn bind_query(
     environment: &dyn Environment,
     query: &ast::Query,
 ) -> Result<Query, SqlError> {
-    let mut planner = Planner::new(environment);
+    bind_with_slots(environment, query, None)
+}
+
+/// The same, with slots for those of some constants that can have them.
+pub(crate) fn bind_with_slots<'a>(
+    environment: &'a dyn Environment,
+    query: &ast::Query,
+    slots: Option<&'a RefCell<super::Slots<'a>>>,
+) -> Result<Query, SqlError> {
+    let mut planner = Planner {
+        slots,
+        ..Planner::new(environment)
+    };
     let Bound {
         plan, mut outputs, ..
     } = planner
@@ -132,6 +144,7 @@ pub(crate) fn infer_parameters(
 
 /// The state of binding one statement.
 struct Planner<'a> {
+    slots: Option<&'a RefCell<super::Slots<'a>>>,
     environment: &'a dyn Environment,
     /// The environment's answers so far, since making one can cost as much as listing the catalog.
     host_functions: BTreeMap<String, Vec<HostFunction>>,
@@ -244,6 +257,7 @@ impl<'a> Planner<'a> {
             enclosing: Vec::new(),
             with: Vec::new(),
             parameters: None,
+            slots: None,
             binds_list_first: false,
             kinds: BTreeMap::new(),
             conversions: HashMap::new(),

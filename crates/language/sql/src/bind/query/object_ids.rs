@@ -1,7 +1,7 @@
 //! The host's types that are held as an object's id and printed as its name, such as `regclass`.
 //!
 //! To the rest of the binder such a value is a BIGINT, so it is compared, sorted and grouped by its
-//! id. What it refers to is noted by column. It therefore always begins as a computed column, and is
+//! id. What it refers to is noted by column. It therefore always begins as a column, and is
 //! never folded into a constant. Whatever makes a new column from others calls
 //! [`Planner::inherit_kind`]. The name is looked up where the value becomes a text or a result.
 
@@ -36,6 +36,14 @@ impl Planner<'_> {
             && let Some(kind) = self.common_kind(sources)
         {
             self.kinds.insert(id, kind);
+        }
+    }
+
+    /// Notes which `columns` of one of the host's tables are such ids.
+    pub(super) fn note_kinds(&mut self, table: &str, columns: &[ColumnId]) {
+        for (index, id) in columns.iter().enumerate() {
+            let ty = self.environment.id_type(table, index);
+            self.kinds.extend(ty.map(|ty| (*id, Kind::Of(ty.into()))));
         }
     }
 

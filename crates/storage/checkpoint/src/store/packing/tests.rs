@@ -13,10 +13,10 @@ fn in_memory(shard_bytes: usize) -> (Store, Arc<MemoryObjects>) {
     (store, objects)
 }
 
-fn writer(store: &Store, number: u8) -> PackWriter {
+fn writer(store: &Store, number: u8, owner: u8) -> PackWriter {
     let ids = std::sync::atomic::AtomicU64::new(u64::from(number) << 32);
     let new_id = move || ids.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
-    store.pack_writer((1, Lifetime::Short), SPREAD, new_id)
+    store.pack_writer((1, Lifetime::Short), (owner.into(), SPREAD), new_id)
 }
 
 fn content(number: u8) -> Bytes {
@@ -25,8 +25,12 @@ fn content(number: u8) -> Bytes {
 
 /// Has each of so many writers save one extent.
 async fn save(store: &Store, writers: u8) -> Vec<Extent> {
+    save_for(store, writers, 1).await
+}
+
+async fn save_for(store: &Store, writers: u8, owners: u8) -> Vec<Extent> {
     let save = async |number| {
-        let mut writer = writer(store, number);
+        let mut writer = writer(store, number, number % owners);
         let added = writer.add(vec![content(number)]).await.unwrap();
         writer.finish().await.unwrap();
         added[0].saved().unwrap()
@@ -42,7 +46,7 @@ async fn read(store: &Store, extent: Extent) -> Result<Bytes, Error> {
 #[tokio::test(start_paused = true)]
 async fn writers_share_a_pack_and_one_that_is_stuck_only_delays_it() {
     let (store, objects) = in_memory(1 << 20);
-    let _stuck = writer(&store, 200);
+    let _stuck = writer(&store, 200, 0);
     for (number, extent) in (0..).zip(save(&store, 100).await) {
         assert_eq!(read(&store, extent).await.unwrap(), content(number));
     }
@@ -64,6 +68,28 @@ async fn every_piece_survives_damage_to_any_one_object() {
                 assert_eq!(read(&store, *extent).await.unwrap(), content(number));
                 store.scrub(extent.blob).await.unwrap();
             }
+            assert_eq!(*objects.contents(), intact);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_pack_of_several_owners_survives_the_loss_of_any_two_objects() {
+    for (shard_bytes, count) in [(1 << 20, 3), (500, 4), (100, 5), (7, 6)] {
+        let (store, objects) = in_memory(shard_bytes);
+        let extents = save_for(&store, 40, 2).await;
+        let intact = objects.contents().clone();
+        assert_eq!(intact.len(), count);
+        for (missing, damaged) in intact
+            .keys()
+            .flat_map(|a| intact.keys().map(move |b| (a, b)))
+        {
+            objects.contents().remove(missing);
+            (objects.contents()).insert(damaged.clone(), intact[damaged].slice(1..));
+            for (number, extent) in (0..).zip(&extents) {
+                assert_eq!(read(&store, *extent).await.unwrap(), content(number));
+            }
+            store.scrub(extents[0].blob).await.unwrap();
             assert_eq!(*objects.contents(), intact);
         }
     }

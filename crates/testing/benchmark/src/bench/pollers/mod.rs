@@ -67,6 +67,8 @@ pub struct PollerOptions {
 pub struct PollFigures {
     /// Each panel's waits, once the dashboards have settled.
     pub waits: BTreeMap<Panel, Quantiles>,
+    /// The part of those for which it held a connection.
+    pub service: BTreeMap<Panel, Quantiles>,
     /// How long the aggregates took when they were first asked, alone.
     pub first_ms: BTreeMap<Panel, u64>,
     pub answered: u64,
@@ -82,7 +84,8 @@ pub struct Pollers {
     dashboards: Mutex<Vec<Variables>>,
     turns: Semaphore,
     idle: Mutex<Vec<Connection>>,
-    waits: Mutex<BTreeMap<Panel, Histogram<u64>>>,
+    /// Each panel's waits, and its times on a connection.
+    waits: Mutex<BTreeMap<Panel, [Histogram<u64>; 2]>>,
     figures: Mutex<PollFigures>,
 }
 
@@ -149,8 +152,9 @@ impl Pollers {
         chosen.flat_map(panels).collect()
     }
 
-    async fn poll(&self, trial: &Trial, sql: &str) -> Result<()> {
-        let _turn = self.turns.acquire().await?;
+    /// Returns for how long it held a connection.
+    async fn poll(&self, trial: &Trial, sql: &str) -> Result<Duration> {
+        let (_turn, began) = (self.turns.acquire().await?, Instant::now());
         let idle = lock(&self.idle).pop();
         let connection = match idle {
             Some(connection) => connection,
@@ -163,7 +167,7 @@ impl Pollers {
         let rows = Table::read(&connection, sql).await?.len();
         trial.rows_delivered.fetch_add(rows as u64, Relaxed);
         lock(&self.idle).push(connection);
-        Ok(())
+        Ok(began.elapsed())
     }
 }
 
@@ -177,7 +181,7 @@ pub async fn run(trial: &Arc<Trial>, start: Instant) -> Result<Option<PollFigure
     sleep_until(from).await;
     for panel in [Panel::Count, Panel::TopJobs] {
         let (sql, began) = (panel.sql(&first, feed, trial.warm_up), Instant::now());
-        if let Ok(Ok(())) = timeout_at(end, pollers.poll(trial, &sql)).await {
+        if let Ok(Ok(_)) = timeout_at(end, pollers.poll(trial, &sql)).await {
             (lock(&pollers.figures).first_ms).insert(panel, began.elapsed().as_millis() as u64);
         }
     }
@@ -204,11 +208,15 @@ pub async fn run(trial: &Arc<Trial>, start: Instant) -> Result<Option<PollFigure
     polling.join_all().await;
     lock(&pollers.idle).clear();
     let waits = lock(&pollers.waits);
-    Ok(Some(PollFigures {
-        waits: (waits
+    let quantiles = |at: usize| {
+        waits
             .iter()
-            .map(|(panel, it)| (*panel, Quantiles::of([it]))))
-        .collect(),
+            .map(|(panel, it)| (*panel, Quantiles::of([&it[at]])))
+            .collect()
+    };
+    Ok(Some(PollFigures {
+        waits: quantiles(0),
+        service: quantiles(1),
         ..std::mem::take(&mut lock(&pollers.figures))
     }))
 }
@@ -226,12 +234,21 @@ async fn refresh(trial: Arc<Trial>, dashboard: usize, panel: Panel, times: [Inst
         let sql = panel.sql(&variables, &trial.feed, now_micros(&trial));
         let outcome = timeout_at(end + GRACE, pollers.poll(&trial, &sql)).await;
         if due >= settled {
-            let wait_ms = due.elapsed().as_micros().div_ceil(1000) as u64;
-            (lock(&pollers.waits).entry(panel).or_insert_with(histogram))
-                .saturating_record(wait_ms);
+            let (wait, mut all) = (due.elapsed(), lock(&pollers.waits));
+            let service = if let Ok(Ok(held)) = outcome {
+                held
+            } else {
+                wait
+            };
+            let histograms = all
+                .entry(panel)
+                .or_insert_with(|| [histogram(), histogram()]);
+            for (histogram, time) in histograms.iter_mut().zip([wait, service]) {
+                histogram.saturating_record(time.as_micros().div_ceil(1000) as u64);
+            }
         }
         match &outcome {
-            Ok(Ok(())) => lock(&pollers.figures).answered += 1,
+            Ok(Ok(_)) => lock(&pollers.figures).answered += 1,
             _ => lock(&pollers.figures).unanswered += 1,
         }
         if let Ok(Err(error)) = outcome {

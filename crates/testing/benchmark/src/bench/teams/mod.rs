@@ -17,6 +17,7 @@ use rand::seq::IteratorRandom;
 use skewproof_feed::Feed;
 use skewproof_load::prefix::Prefix;
 use skewproof_load::range::RecentRange;
+use skewproof_load::schema;
 use skewproof_load::table::{Table, hold_version};
 use tokio_postgres::Client;
 
@@ -105,8 +106,12 @@ impl Teams {
         let mut views = Vec::new();
         if options.team_views > 0 {
             ensure!(
-                main[0].second_key.is_some() && !feed.settings().tables,
-                "--team-views reads streams of tasks and usage, which this feed does not have"
+                main[0].second_key.is_some(),
+                "--team-views reads tasks and usage, which this feed does not have"
+            );
+            ensure!(
+                options.team_mix != Mix::Varied || !feed.settings().tables,
+                "--team-mix varied has no form for --tables"
             );
             let (count, range) = (options.team_views, options.team_range);
             views = match options.team_mix {
@@ -289,7 +294,7 @@ impl TeamReading {
         })
     }
 
-    /// An engine that has the streams as of this reading, and `peaks` if the varied mix may read it.
+    /// An engine that has the streams and tables as of this reading, and `peaks` if the varied mix may read it.
     async fn reference(&self, trial: &Trial) -> Result<Engine> {
         let (mut engine, mix) = (Engine::new(), trial.teams.options.team_mix);
         let selection = Selection {
@@ -303,6 +308,10 @@ impl TeamReading {
             &self.prefix,
             selection,
         )?;
+        let catalog = schema::catalog(trial.feed.settings())?;
+        for table in catalog.views().filter(|it| it.table().is_some()) {
+            engine.add_view(&catalog, table, 0).await?;
+        }
         if mix != Mix::Varied {
             return Ok(engine);
         }

@@ -2,6 +2,7 @@
 //!
 //! Three quarters come from ten templates and differ only in constants. Most of the rest aggregate one
 //! stream under a filter of their own, and one in forty is a join that is like no other.
+//! With `--tables` they read the tables in place of the streams of events, and only usage has a range.
 
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -12,7 +13,7 @@ use skewproof_load::schema;
 
 use super::super::questions::Shape;
 use super::TeamView;
-use crate::reference::engine::aggregated_first;
+use crate::reference::engine::{aggregated_first, over_tables_if};
 
 /// Which of the views to create.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
@@ -170,13 +171,9 @@ pub fn draw(
     let named = |(number, (body, filters))| {
         let drawn = Drawn { body, filters };
         let (with, reference) = drawn.reference(feed);
-        TeamView::new(
-            number,
-            &drawn.query(feed, range),
-            &with,
-            &reference,
-            &drawn.order(),
-        )
+        let [query, with, reference] = [drawn.query(feed, range), with, reference]
+            .map(|sql| over_tables_if(feed.settings().tables, &sql));
+        TeamView::new(number, &query, &with, &reference, &drawn.order())
     };
     drawn.into_iter().enumerate().map(named).collect()
 }
@@ -213,9 +210,12 @@ impl Drawn {
         let filters = self.filters.iter();
         let filters = filters.map(|(Input(_, alias), filter)| format!("{alias}.{filter}"));
         let mut conditions: Vec<_> = filters.collect();
+        let range_of = |input: Input| {
+            (input == USAGE || !feed.settings().tables).then(|| range.condition(input.1))
+        };
         let query = match self.body {
             Body::Main(view) => {
-                conditions.extend([TASKS, USAGE].map(|input| range.condition(input.1)));
+                conditions.extend([TASKS, USAGE].into_iter().filter_map(range_of));
                 let (_, query) = main_query(feed, view).split_once(" AS").unwrap_or_default();
                 query.to_owned()
             }
@@ -226,7 +226,7 @@ impl Drawn {
             Body::TopOfOwners => return top_of_owners("team_0", "peak"),
             Body::Peak { of, by, joined } => {
                 let (Input(stream, alias), column) = of;
-                conditions.push(range.condition(alias));
+                conditions.extend(range_of(of.0));
                 let join =
                     joined.map(|it| format!("JOIN {} {} USING ({})", it.0, it.1, key_of(it)));
                 format!(

@@ -1,0 +1,267 @@
+//! A sink's journal: the numbered changes that it sends, in records. It does no I/O.
+//!
+//! The changes add up to the rows that the receiver will have, which the next gateway must know. So that old
+//! records can be deleted, those rows are now and then written out in a *summary*.
+//!
+//! Each record names its cluster. A restored cluster cannot know what the original has sent since the backup,
+//! so to it the receiver has no rows. It still delivers the original's records, under the original's id.
+//!
+//! A cluster whose files have been set back to a copy cannot know that at all, and uses sequence numbers again.
+//! So each change also has the time at which it was numbered, which tells it from the one that it replaces.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_control::{ClusterId, Version};
+
+use super::feed::{Step, Steps};
+use super::rows::{CHANGE_BYTES, Rows};
+
+/// A record, or a request to a receiver, takes no further change once it has this many bytes.
+pub const BATCH_BYTES: usize = 256 << 10;
+/// A summary is due after this many bytes of changes, or twice its own size if that is more.
+const SUMMARY_AFTER_BYTES: usize = 32 << 10;
+
+/// One item of what a sink sends. It is stored, so its fields must keep their names.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SinkChange {
+    /// One more than that of the change before.
+    pub sequence: u64,
+    /// When it was numbered, in milliseconds since 1970. It is never less than that of the change before.
+    #[serde(default)]
+    pub time_ms: i64,
+    /// The version that it is part of. For a gap, the first that is left out.
+    pub version: Version,
+    /// How many copies of the row are added, or removed if it is negative.
+    pub diff: i64,
+    /// `None` tells of a gap.
+    pub row: Option<Arc<str>>,
+}
+
+/// Stored as JSON.
+#[derive(Serialize, Deserialize)]
+pub struct Record {
+    cluster: ClusterId,
+    content: Content,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Content {
+    Changes(Vec<SinkChange>),
+    /// A part of a summary, which counts once its last part has followed the others.
+    Summary {
+        is_first: bool,
+        is_last: bool,
+        version: Version,
+        next_sequence: u64,
+        #[serde(default)]
+        time_ms: i64,
+        gaps: u64,
+        rows: Vec<(Arc<str>, i64)>,
+    },
+}
+
+#[derive(Default)]
+pub struct Journal {
+    cluster: ClusterId,
+    /// The numbers of the records that are in the outbox.
+    pub numbers: Range<u64>,
+    /// That of the last change.
+    pub version: Version,
+    rows: Rows,
+    pub next_sequence: u64,
+    time_ms: i64,
+    /// How many gaps it has ever had.
+    pub gaps: u64,
+    /// The receiver had confirmed the changes before this one when the journal was read.
+    delivered: u64,
+    /// The unconfirmed changes, each with its record's number and cluster.
+    backlog: VecDeque<(u64, ClusterId, SinkChange)>,
+    backlog_bytes: usize,
+    /// The first record of the last whole summary.
+    summary: u64,
+    /// The same for one that is not whole yet, with its rows.
+    partial: (u64, Rows),
+    bytes_since_summary: usize,
+}
+
+impl SinkChange {
+    fn bytes(&self) -> usize {
+        CHANGE_BYTES + self.row.as_ref().map_or(0, |it| it.len())
+    }
+}
+
+/// Divides `items` into batches. There is always at least one.
+fn batches<T>(items: impl IntoIterator<Item = T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+    let (mut all, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
+    for item in items {
+        if bytes >= BATCH_BYTES {
+            all.push(std::mem::take(&mut open));
+            bytes = 0;
+        }
+        bytes += bytes_of(&item);
+        open.push(item);
+    }
+    all.push(open);
+    all
+}
+
+impl Journal {
+    /// One whose first record will have this number, as `cluster` sees it.
+    pub fn starting_at(number: u64, delivered: u64, cluster: ClusterId) -> Self {
+        Self {
+            numbers: number..number,
+            delivered,
+            cluster,
+            ..Self::default()
+        }
+    }
+
+    /// Adds the next record, which is in the outbox.
+    pub fn push(&mut self, Record { cluster, content }: Record) {
+        let number = self.numbers.end;
+        self.numbers.end += 1;
+        match content {
+            Content::Changes(changes) => {
+                for change in changes {
+                    match &change.row {
+                        Some(row) => self.rows.add(row, change.diff),
+                        None => self.gaps += 1,
+                    }
+                    (self.version, self.next_sequence) = (change.version, change.sequence + 1);
+                    self.time_ms = change.time_ms;
+                    self.bytes_since_summary += change.bytes();
+                    if change.sequence >= self.delivered {
+                        self.backlog_bytes += change.bytes();
+                        self.backlog.push_back((number, cluster, change));
+                    }
+                }
+            }
+            Content::Summary {
+                is_first,
+                is_last,
+                version,
+                next_sequence,
+                time_ms,
+                gaps,
+                rows,
+            } => {
+                if is_first {
+                    self.partial = (number, Rows::default());
+                }
+                (rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
+                if is_last {
+                    (self.summary, self.rows) = std::mem::take(&mut self.partial);
+                    (self.version, self.next_sequence, self.gaps) = (version, next_sequence, gaps);
+                    (self.time_ms, self.bytes_since_summary) = (time_ms, 0);
+                }
+            }
+        }
+        if cluster != self.cluster {
+            self.rows = Rows::default();
+        }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.backlog_bytes + self.rows.bytes()
+    }
+
+    pub fn is_full(&self, max_backlog: usize) -> bool {
+        self.backlog_bytes >= max_backlog + self.rows.bytes()
+    }
+
+    pub fn has_much_room(&self, max_backlog: usize) -> bool {
+        self.backlog_bytes < max_backlog / 2
+    }
+
+    /// The records that save `steps`, after a summary if one is due. It is `None` if the view would grow past `max_bytes`.
+    pub fn records_for(&self, steps: &Steps, max_bytes: usize, now_ms: i64) -> Option<Vec<Record>> {
+        let (mut changes, mut view_bytes) = (Vec::new(), self.rows.bytes());
+        for (version, step) in steps {
+            let mut rows: Vec<_> = match &**step {
+                Step::Rows(all) => all
+                    .since(&self.rows)
+                    .map(|(row, n)| (Some(row), n))
+                    .collect(),
+                Step::Changes(some) => some.iter().map(|(row, n)| (Some(row), n)).collect(),
+                Step::Gap => vec![(None, 0)],
+            };
+            rows.sort_by_key(|(_, diff)| *diff > 0);
+            for (row, diff) in rows {
+                let change = SinkChange {
+                    sequence: self.next_sequence + changes.len() as u64,
+                    time_ms: now_ms.max(self.time_ms),
+                    version: *version,
+                    diff,
+                    row: row.cloned(),
+                };
+                let growth = change.bytes() as isize * diff.signum() as isize;
+                view_bytes = view_bytes.saturating_add_signed(growth);
+                changes.push(change);
+            }
+        }
+        if view_bytes > max_bytes.max(self.rows.bytes()) {
+            return None;
+        }
+        let changes = batches(changes, SinkChange::bytes).into_iter();
+        let changes = changes.filter(|it| !it.is_empty()).map(Content::Changes);
+        let (contents, cluster) = (self.due_summary().into_iter().chain(changes), self.cluster);
+        Some(
+            contents
+                .map(|content| Record { cluster, content })
+                .collect(),
+        )
+    }
+
+    fn due_summary(&self) -> Vec<Content> {
+        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * self.rows.bytes()) {
+            return Vec::new();
+        }
+        let rows = self.rows.iter().map(|(row, copies)| (row.clone(), copies));
+        let parts = batches(rows, |(row, _)| row.len() + CHANGE_BYTES);
+        let count = parts.len();
+        let part = |(at, rows)| Content::Summary {
+            is_first: at == 0,
+            is_last: at + 1 == count,
+            version: self.version,
+            next_sequence: self.next_sequence,
+            time_ms: self.time_ms,
+            gaps: self.gaps,
+            rows,
+        };
+        parts.into_iter().enumerate().map(part).collect()
+    }
+
+    /// The next changes to deliver, if there are any, with the cluster that has numbered them.
+    pub fn undelivered(&self) -> Option<(ClusterId, Vec<SinkChange>)> {
+        let (cluster, mut bytes) = (self.backlog.front()?.1, 0);
+        let batch = self.backlog.iter().take_while(|(_, its, change)| {
+            let has_room = bytes < BATCH_BYTES;
+            bytes += change.bytes();
+            has_room && *its == cluster
+        });
+        Some((cluster, batch.map(|(.., it)| it.clone()).collect()))
+    }
+
+    /// How many changes are undelivered.
+    pub fn backlog(&self) -> u64 {
+        self.backlog.len() as u64
+    }
+
+    /// Notes that the receiver has the first `count` of those.
+    pub fn confirm(&mut self, count: usize) {
+        let confirmed = self.backlog.drain(..count);
+        self.backlog_bytes -= confirmed.map(|(.., it)| it.bytes()).sum::<usize>();
+    }
+
+    /// The numbers of the records that can be deleted.
+    pub fn spent(&self) -> Range<u64> {
+        let needed = self
+            .backlog
+            .front()
+            .map_or(u64::MAX, |(number, ..)| *number);
+        self.numbers.start..needed.min(self.summary).max(self.numbers.start)
+    }
+}

@@ -1,0 +1,228 @@
+//! Runs this gateway's share of the sinks, each of which sends every version's changes of a view to a receiver.
+//!
+//! | module | what it does |
+//! |---|---|
+//! | `live` | steps through a view's versions in its cells, and notes those that the cells no longer have |
+//! | `retrace` | has a router work those out again, and steps through them there |
+//! | `round` | one such step, for all the sinks that read one provider |
+//! | `feed` | puts the changes from both in the order of their versions |
+//! | `runner` | numbers them, saves them in the sink's `journal`, and delivers only what that has |
+//! | `outbox` | the table that holds the journals |
+//!
+//! # Why nothing is lost, and a repeat can be recognised
+//!
+//! Only the first record with each number enters a journal, and a gateway goes on only from a journal that
+//! it has read or written itself. So there is one sequence of changes, however many gateways take a sink for
+//! theirs, and the choice among them needs no lease. Each delivers that sequence in order, from a point that
+//! the receiver has confirmed.
+//!
+//! A gateway begins where the journal ends, or after the version up to which the control state says that it
+//! is complete. From there every version is read, or retraced, or announced to the receiver as a *gap*.
+
+mod feed;
+mod journal;
+mod live;
+pub(crate) mod outbox;
+mod retrace;
+mod round;
+mod rows;
+mod runner;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
+use futures::stream::FuturesUnordered;
+use skewproof_control::{Command, SinksReached, Version};
+use skewproof_net::lock;
+use skewproof_query::{Column, Row, Sink};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep, timeout};
+
+pub use self::journal::SinkChange;
+pub use self::outbox::SinkProgress;
+use self::runner::Runner;
+use crate::Client;
+
+const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
+const ANSWER_DEADLINE: Duration = Duration::from_secs(2);
+const JOURNAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
+/// The control log is told how far the sinks are once in so many versions.
+const VERSIONS_BETWEEN_REPORTS: Version = 8;
+/// Once a gateway's sinks hold this much together, each may take only a little more.
+const MAX_BYTES: usize = 1 << 30;
+const FREE_BYTES: usize = 1 << 20;
+
+/// The world outside the cluster, as sinks see it.
+#[async_trait::async_trait]
+pub trait Receivers: Send + Sync + 'static {
+    /// The text that stands for a row. Different rows must have different texts.
+    fn encode(&self, columns: &[Column], row: &Row) -> Arc<str>;
+
+    /// Returns once the receiver of a sink, which it knows by the given id, has confirmed `changes`.
+    async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> anyhow::Result<()>;
+}
+
+/// What all of a gateway's sinks share.
+struct Sinks {
+    client: Client,
+    receivers: Arc<dyn Receivers>,
+    tasks: mpsc::UnboundedSender<BoxFuture<'static, ()>>,
+    /// The sinks that this gateway runs, by their ids.
+    running: Mutex<BTreeMap<u64, (Arc<Runner>, AbortHandle)>>,
+    followers: live::Followers,
+    missed: retrace::Queue,
+    /// About the size of all their rows and changes.
+    bytes: AtomicUsize,
+}
+
+impl Client {
+    /// Runs this gateway's share of the sinks. One poll can take long, so it wants a thread of its own.
+    pub async fn run_sinks(self, receivers: Arc<dyn Receivers>) -> Infallible {
+        let (tasks, mut started) = mpsc::unbounded_channel();
+        let sinks = Arc::new(Sinks {
+            client: self,
+            receivers,
+            tasks,
+            running: Mutex::default(),
+            followers: live::Followers::default(),
+            missed: retrace::Queue::default(),
+            bytes: 0.into(),
+        });
+        sinks.start(sinks.clone().share_out());
+        sinks.start(sinks.clone().report_versions());
+        sinks.start(sinks.clone().watch_outbox());
+        (0..retrace::AT_ONCE).for_each(|_| sinks.start(sinks.clone().retrace_missed()));
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(task) = started.recv() => running.push(task),
+                Some(()) = running.next() => {}
+            }
+        }
+    }
+}
+
+impl Sinks {
+    fn start(&self, task: impl Future<Output = ()> + Send + 'static) {
+        // The receiver goes only when all tasks do.
+        let _ = self.tasks.send(task.boxed());
+    }
+
+    fn now_ms(&self) -> i64 {
+        self.client.0.endpoint.host().wall_micros() / 1000
+    }
+
+    /// How much one sink may hold of something, if that is usually `most`.
+    fn limit(&self, most: usize) -> usize {
+        if self.bytes.load(Relaxed) < MAX_BYTES {
+            most
+        } else {
+            FREE_BYTES
+        }
+    }
+
+    /// This gateway's place among the working ones, and their number.
+    async fn place(&self) -> Option<(u64, u64)> {
+        let status = timeout(ANSWER_DEADLINE, self.client.status()).await;
+        let (status, own) = (status.ok()?.ok()?, &*self.client.0.endpoint.node().name);
+        let working = (status.nodes.iter()).filter(|it| it.role == "gateway" && it.state == "up");
+        let names = BTreeSet::from_iter(working.map(|it| it.node.as_str()).chain([own]));
+        Some((
+            names.iter().position(|it| *it == own)? as u64,
+            names.len() as u64,
+        ))
+    }
+
+    /// Starts and stops sinks as they and the gateways come and go.
+    async fn share_out(self: Arc<Self>) {
+        let (control, mut own, mut asked_at) = (&self.client.0.control, None, None::<Instant>);
+        loop {
+            let catalog = self.client.catalog();
+            let is_due = asked_at.is_none_or(|it| it.elapsed() >= REVIEW_INTERVAL);
+            if !catalog.sinks.is_empty() && is_due {
+                // If no coordinator answers, the gateways keep their shares.
+                (own, asked_at) = (self.place().await.or(own), Some(Instant::now()));
+            }
+            // Ids often rise in equal steps.
+            let mixed = |id: u64| id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+            let is_own = |id| own.is_some_and(|(place, count)| mixed(id) % count == place);
+            self.run_only(catalog.sinks.values().filter(|it| is_own(it.id)));
+            let changed = control.until(|it| !it.catalog.sinks.ptr_eq(&catalog.sinks));
+            match catalog.sinks.is_empty() {
+                true => drop(control.until(|it| !it.catalog.sinks.is_empty()).await),
+                false => drop(timeout(REVIEW_INTERVAL, changed).await),
+            }
+        }
+    }
+
+    fn run_only<'a>(self: &Arc<Self>, sinks: impl Iterator<Item = &'a Arc<Sink>>) {
+        let mut running = lock(&self.running);
+        let mut earlier = std::mem::take(&mut *running);
+        for sink in sinks {
+            let start = || {
+                let runner = Arc::new(Runner::new(sink.clone()));
+                let (task, handle) = abortable(runner.clone().run(self.clone()));
+                self.start(task.map(drop));
+                (runner, handle)
+            };
+            running.insert(sink.id, earlier.remove(&sink.id).unwrap_or_else(start));
+        }
+        earlier.values().for_each(|(_, task)| task.abort());
+    }
+
+    /// Tells the control log how far the sinks are, so that nothing older is kept for them.
+    async fn report_versions(self: Arc<Self>) {
+        let (control, mut due) = (&self.client.0.control, 0);
+        loop {
+            let state = control.until(|it| it.head() >= due && !it.catalog.sinks.is_empty());
+            let (state, mut alike) = (state.await, BTreeMap::<_, Vec<u64>>::new());
+            for (id, (runner, _)) in lock(&self.running).iter() {
+                if let Some(versions) = runner.reached(state.last_full()) {
+                    alike.entry(versions).or_default().push(*id);
+                }
+            }
+            let bytes = lock(&self.running).values().map(|(it, _)| it.bytes()).sum();
+            self.bytes.store(bytes, Relaxed);
+            let report = |((saved, read), sinks)| SinksReached { sinks, saved, read };
+            let reports = Vec::from_iter(alike.into_iter().map(report));
+            if !reports.is_empty() {
+                // It is never refused.
+                let _ = control.command(Command::SinksReached(reports)).await;
+            }
+            due = state.head() + VERSIONS_BETWEEN_REPORTS;
+        }
+    }
+
+    /// Tells the sinks what the outbox has for them, since another gateway may have written there. Now and
+    /// then it deletes the journals of those that have been dropped.
+    async fn watch_outbox(self: Arc<Self>) {
+        let (client, mut swept_at) = (&self.client, Instant::now());
+        loop {
+            client
+                .0
+                .control
+                .until(|it| !it.catalog.sinks.is_empty())
+                .await;
+            sleep(JOURNAL_CHECK_INTERVAL).await;
+            for (sink, end) in client.journal_ends().await.unwrap_or_default() {
+                (lock(&self.running).get(&sink)).inspect(|(it, _)| it.note_journal_end(end));
+            }
+            for (sink, saved) in client.saved_progress().await.unwrap_or_default() {
+                (lock(&self.running).get(&sink))
+                    .inspect(|(it, _)| it.check_progress(client, &saved));
+            }
+            if swept_at.elapsed() > SWEEP_INTERVAL {
+                // What this fails to delete is left for the next time.
+                let _ = timeout(SWEEP_INTERVAL, client.sweep_outbox()).await;
+                swept_at = Instant::now();
+            }
+        }
+    }
+}

@@ -1,0 +1,245 @@
+//! Keeps the bytes of a worker's segments: in memory at first, then on its disk, and from the next
+//! checkpoint on in the store too.
+//!
+//! A segment leaves memory only once the disk or a checkpoint has a copy. One that only the store has, as after a
+//! recovery or on a full disk, is read from there in small parts, and is copied to the disk in its turn. If no
+//! place has it, the segment is *lost*. The worker's heartbeats then say so, it is evicted, and its cells are
+//! recovered as if it had died. Whoever needs the bytes meanwhile waits.
+
+mod chunks;
+mod segment;
+
+use std::convert::Infallible;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use skewproof_checkpoint::{Extent, Store};
+use skewproof_join::{SegmentFile, Shelf};
+use skewproof_net::{Endpoint, lock};
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep, timeout};
+
+use self::chunks::Chunks;
+use self::segment::Places;
+pub(crate) use self::segment::Segment;
+use crate::Blobs;
+
+/// How often absent bytes are asked for again.
+pub(crate) const ABSENT_PAUSE: Duration = Duration::from_millis(20);
+/// A segment stays in memory for this long after a write has failed, or after it had to be fetched whole.
+const DISK_RETRY_PAUSE: Duration = Duration::from_secs(3);
+/// After a loss, the disk gets no only copy for this long. Otherwise the recovery might lose one too.
+const DISK_DOUBTED_FOR: Duration = Duration::from_secs(30);
+/// A recovery has the store to itself for this long, before its segments are copied to the disk.
+const COPYING_DELAY: Duration = Duration::from_secs(5);
+
+/// One worker's segments.
+#[derive(Default)]
+pub struct WorkerShelf {
+    shared: Arc<Shared>,
+    /// How many times segments have been lost, and until when the disk is doubted.
+    doubt: Mutex<Option<(u32, Instant)>>,
+    /// Whether the last write to the disk failed.
+    is_full: AtomicBool,
+    is_cramped: AtomicBool,
+    /// Held for the segment that is being copied from the store, though nothing waits for it.
+    turn: tokio::sync::Mutex<()>,
+}
+
+/// What the shelf shares with its segments.
+#[derive(Default)]
+struct Shared {
+    made: AtomicU64,
+    chores: Mutex<Vec<Chore>>,
+    has_chores: Notify,
+    /// Set before any segment has an address there.
+    store: OnceLock<Store>,
+    chunks: Chunks,
+    arrived: Notify,
+}
+
+enum Chore {
+    /// A segment has no copy on the disk, and nobody is seeing to it.
+    Copy(Weak<Segment>),
+    /// A read from a store that has no threads of its own.
+    Read(BoxFuture<'static, ()>),
+}
+
+impl Shared {
+    fn add(&self, chore: Chore) {
+        lock(&self.chores).push(chore);
+        self.has_chores.notify_one();
+    }
+}
+
+impl Shelf for WorkerShelf {
+    fn put(&self, bytes: Vec<u8>) -> Arc<dyn SegmentFile> {
+        let segment = Segment::in_memory(&self.shared, bytes.into());
+        segment.ask_for_copy();
+        segment
+    }
+}
+
+/// Looks at or changes a segment's places, unless it has been dropped.
+fn with_places<T>(segment: &Weak<Segment>, visit: impl FnOnce(&mut Places) -> T) -> Option<T> {
+    Some(visit(&mut lock(&segment.upgrade()?.places)))
+}
+
+/// Waits until a segment's places pass a test. Gives `None` once it has been dropped.
+async fn until(segment: &Weak<Segment>, test: impl Fn(&mut Places) -> bool) -> Option<()> {
+    let changed = segment.upgrade()?.changed.clone();
+    loop {
+        let change = changed.notified();
+        if with_places(segment, &test)? {
+            return Some(());
+        }
+        change.await;
+    }
+}
+
+impl WorkerShelf {
+    /// A segment of a checkpoint. It is read from the store until the disk has a copy.
+    pub(crate) fn saved(&self, store: Store, address: Extent) -> Arc<Segment> {
+        self.shared.store.get_or_init(|| store);
+        let segment = Segment::in_store(&self.shared, address);
+        segment.ask_for_copy();
+        segment
+    }
+
+    /// Copies some segments from the store without delay, and waits for that unless the disk is full.
+    pub(crate) async fn copy_all(&self, segments: impl Iterator<Item = Arc<Segment>>) {
+        let segments = Vec::from_iter(segments.inspect(|it| it.hurry()));
+        for segment in segments {
+            while matches!(segment.at_hand(), (None, None)) && !self.is_full.load(Relaxed) {
+                sleep(ABSENT_PAUSE).await;
+            }
+        }
+    }
+
+    /// Says whether memory is short. Otherwise a segment that the disk refuses stays there, and needs no store.
+    pub fn set_cramped(&self, is_cramped: bool) {
+        self.is_cramped.store(is_cramped, Relaxed);
+    }
+
+    /// Waits until some bytes that were absent have come. Cancel-safe.
+    pub async fn arrival(&self) {
+        self.shared.arrived.notified().await;
+    }
+
+    /// Moves segments to the disk, and fetches those that it lacks.
+    pub async fn keep(&self, blobs: &Blobs, endpoint: &Endpoint) -> Infallible {
+        let mut running = FuturesUnordered::new();
+        let start = |chore| match chore {
+            Chore::Copy(segment) => self
+                .give_copy(segment, blobs, endpoint)
+                .map(drop)
+                .left_future(),
+            Chore::Read(read) => read.right_future(),
+        };
+        loop {
+            tokio::select! {
+                biased;
+                () = self.shared.has_chores.notified() => {
+                    let new = std::mem::take(&mut *lock(&self.shared.chores));
+                    running.extend(new.into_iter().map(start));
+                }
+                Some(()) = running.next() => {}
+            }
+        }
+    }
+
+    /// Ends when the segment has a copy on the disk, or has been dropped.
+    async fn give_copy(
+        &self,
+        segment: Weak<Segment>,
+        blobs: &Blobs,
+        endpoint: &Endpoint,
+    ) -> Option<()> {
+        let store = self.shared.store.get_or_init(|| blobs.store());
+        loop {
+            let mut turn = None;
+            if with_places(&segment, |places| places.memory.is_none())? {
+                tokio::select! {
+                    biased;
+                    needed = until(&segment, |places| places.is_needed_whole) => needed?,
+                    own = self.wait_for_turn(&segment) => turn = Some((own, Instant::now())),
+                }
+                if !self.fetch(&segment, blobs).await? {
+                    return self.report_loss(&segment, endpoint).await;
+                }
+                if turn.is_none() {
+                    sleep(DISK_RETRY_PAUSE).await;
+                }
+            }
+            let is_doubted = lock(&self.doubt).is_some_and(|(_, until)| Instant::now() < until);
+            let (bytes, saved) = with_places(&segment, |it| (it.memory.clone(), it.address()))?;
+            if let Some(bytes) = bytes.filter(|_| saved.is_some() || !is_doubted) {
+                let written = store.disk()?.write(bytes).await;
+                let was_full = self.is_full.swap(written.is_err(), Relaxed);
+                match written {
+                    Ok(copy) => {
+                        with_places(&segment, |it| (it.memory, it.disk) = (None, Some(copy)));
+                        // The next copy waits, so that copying leaves most of the time to other work.
+                        return sleep(2 * turn.as_ref()?.1.elapsed()).map(Some).await;
+                    }
+                    Err(_) if was_full => {}
+                    Err(why) => tracing::warn!("the disk takes no more segments: {why}"),
+                }
+            }
+            drop(turn);
+            let leaving = until(&segment, |places| {
+                self.is_cramped.load(Relaxed) && !places.stays_in_memory()
+            });
+            let _either = timeout(DISK_RETRY_PAUSE, leaving).await;
+        }
+    }
+
+    async fn wait_for_turn(&self, segment: &Weak<Segment>) -> tokio::sync::MutexGuard<'_, ()> {
+        let _either = timeout(COPYING_DELAY, until(segment, |places| places.is_awaited)).await;
+        let turn = self.turn.lock().await;
+        if self.is_full.load(Relaxed) {
+            sleep(DISK_DOUBTED_FOR).await;
+        }
+        turn
+    }
+
+    /// Reads a segment into memory, with repairs. Says whether the store had it.
+    async fn fetch(&self, segment: &Weak<Segment>, blobs: &Blobs) -> Option<bool> {
+        for address in with_places(segment, |places| places.addresses())? {
+            let read =
+                async |store: &Store| store.get_parts(address.blob, address.part.as_slice()).await;
+            let fetched = tokio::select! {
+                biased;
+                fetched = blobs.retrying(read) => fetched,
+                _ = until(segment, |_| false) => return None,
+            };
+            if let Some(bytes) = fetched.ok().and_then(|mut parts| parts.pop()) {
+                segment.upgrade()?.note_fetched(bytes);
+                return Some(true);
+            }
+        }
+        Some(false)
+    }
+
+    async fn report_loss(&self, segment: &Weak<Segment>, endpoint: &Endpoint) -> Option<()> {
+        with_places(segment, |places| places.is_lost = true)?;
+        if endpoint.report().lost_segments == 0 {
+            tracing::error!(
+                "the disk has lost a segment, so this worker's cells will be recovered"
+            );
+            let mut doubt = lock(&self.doubt);
+            // One loss may be an accident, and the recovery may well need the disk.
+            let losses = doubt.map_or(0, |(losses, _)| losses + 1);
+            *doubt = Some((losses, Instant::now() + DISK_DOUBTED_FOR * losses));
+        }
+        endpoint.report().lost_segments += 1;
+        endpoint.hurry_report();
+        until(segment, |_| false).await;
+        endpoint.report().lost_segments -= 1;
+        None
+    }
+}

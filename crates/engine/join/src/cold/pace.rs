@@ -1,0 +1,176 @@
+//! Decides when a cell freezes rows, and how many, so that it stays within an allowance.
+//!
+//! A cell freezes at the end of its own tasks, at a pace that follows its growth. One that is well past its
+//! allowance does not end its task until it is under, so fast input is slowed and never outruns it. What
+//! cannot freeze, such as side factors and the segments' own fences, is taken off the allowance first.
+
+use std::sync::Arc;
+
+use super::Shelf;
+use super::layout::can_freeze;
+use crate::Cell;
+
+/// Rows that can freeze get at least one part in this many of the allowance.
+const LEAST_ROOM_DIVISOR: usize = 4;
+/// A cell is taken to run well on one part in this many of those rows, or on this many bytes of them.
+const WORKING_DIVISOR: usize = 4;
+const WORKING_BYTES: usize = 1 << 20;
+/// A cell notes which rows are written from this share of its allowance on.
+const WATCHED_FROM: f64 = 0.5;
+/// A round begins at this share, and aims for the next.
+const ROUND_FROM: f64 = 0.85;
+const ROUND_TO: f64 = 0.55;
+/// A burst may leave a few rows on each of many pages. Once a calm cell holds this many times its
+/// allowance, all its rows freeze, so that the pages can be given back. Those in use thaw side by side.
+const SWEEP_FROM: f64 = 1.33;
+/// That waits for this many tasks. If it does not help, it is tried again at longer and longer intervals.
+const TASKS_BEFORE_SWEEP: usize = 16;
+/// One part in this many of the allowance holds what has lately been read from segments.
+const CACHE_DIVISOR: usize = 8;
+/// After a round that froze next to nothing, the next waits until the cell has grown by this share.
+const GROWTH_AFTER_FAILURE: f64 = 0.05;
+/// A round advances by at least this much in each task, which takes about a millisecond.
+const LEAST_EFFORT: usize = 4096;
+/// And by one more for this many bytes of growth, which is about twice what keeps up.
+const BYTES_AN_EFFORT: usize = 8;
+/// Past the allowance it goes this many times as fast, and from this share on the task waits for its end.
+const HASTE: usize = 4;
+const WAITS_FROM: f64 = 1.1;
+
+/// What one cell may hold, and where the rest goes.
+#[derive(Clone)]
+pub struct Allowance {
+    /// A bound on its [hot bytes](Cell::hot_bytes).
+    pub bytes: usize,
+    /// It takes the segments.
+    pub shelf: Arc<dyn Shelf>,
+}
+
+impl Cell {
+    /// The memory that it needs for its newest version. The rest is soon given back or used again.
+    pub fn hot_bytes(&self) -> usize {
+        let pinned: usize = self.pins().map(|(_, bytes)| bytes).sum();
+        let passing = self.undo_bytes() + self.spare_bytes() + self.frozen_size().unsaved_bytes;
+        self.state_bytes().saturating_sub(pinned + passing)
+    }
+
+    /// About the part of that which it could give up by freezing rows, and still run well.
+    pub fn freezable_bytes(&self) -> usize {
+        let hot = Some(self.hot_bytes()).filter(|hot| *hot > WORKING_BYTES);
+        let rows = hot.map_or(0, |hot| hot.saturating_sub(self.fixed_bytes()));
+        rows.saturating_sub(WORKING_BYTES.max(rows / WORKING_DIVISOR))
+    }
+
+    /// The part that no freezing would free.
+    fn fixed_bytes(&self) -> usize {
+        let staying = (0..=self.tables.len()).filter(|it| !can_freeze(&self.program, *it));
+        let sides = self.factors[1..].iter().map(|it| &it.table);
+        let tables = staying.map(|it| self.numbered(it)).chain(sides);
+        let cold = self
+            .cold
+            .as_ref()
+            .map_or(0, |it| it.bytes() - it.undo_bytes());
+        tables
+            .map(|it| it.bytes() - it.spare_bytes())
+            .sum::<usize>()
+            + self.leaders.bytes()
+            + cold.saturating_sub(self.frozen_size().unsaved_bytes)
+    }
+}
+
+/// Paces one cell's rounds of freezing.
+#[derive(Default)]
+pub struct Freezer {
+    /// Its hot bytes at the end of the last task.
+    bytes: usize,
+    /// Its frozen rows when the last round began.
+    rows_before_round: usize,
+    /// No round begins until it is this large, or has ended this many more tasks.
+    rests_until: (usize, u32),
+    /// The tasks of the last rest. Rests begin short, since a cell whose input is refused gets few tasks.
+    last_rest: u32,
+    /// How many calm tasks have ended since it began to hold far more than it needs.
+    wasteful_tasks: usize,
+}
+
+impl Freezer {
+    /// Does this task's share of the freezing.
+    pub fn end_task(&mut self, cell: &mut Cell, allowance: Option<Allowance>) {
+        let Some(Allowance {
+            bytes: allowed,
+            shelf,
+        }) = allowance
+        else {
+            return cell.freeze(LEAST_EFFORT);
+        };
+        let bytes = cell.hot_bytes();
+        let grown = bytes.saturating_sub(std::mem::replace(&mut self.bytes, bytes));
+        if cell.cold.is_none() && (bytes as f64) < allowed as f64 * WATCHED_FROM {
+            return;
+        }
+        cell.use_shelf(shelf);
+        let fixed = cell.fixed_bytes();
+        let room = allowed
+            .saturating_sub(fixed)
+            .max(allowed.div_ceil(LEAST_ROOM_DIVISOR));
+        let fullness = bytes.saturating_sub(fixed) as f64 / room as f64;
+        cell.set_cache_bytes(allowed / CACHE_DIVISOR);
+        self.rests_until.1 = self.rests_until.1.saturating_sub(1);
+        let has_rested = bytes >= self.rests_until.0 || self.rests_until.1 == 0;
+        let sweeps = fullness < 1.0 && !cell.is_freezing() && self.takes_sweep(cell, allowed);
+        if sweeps || (fullness >= ROUND_FROM && has_rested && !cell.is_freezing()) {
+            self.rows_before_round = cell.frozen_size().rows;
+            cell.begin_freezing(if sweeps {
+                1.0
+            } else {
+                1.0 - ROUND_TO / fullness
+            });
+        }
+        if !cell.is_freezing() {
+            return;
+        }
+        cell.freeze(match fullness {
+            ..1.0 => LEAST_EFFORT + grown / BYTES_AN_EFFORT,
+            ..WAITS_FROM => HASTE * (LEAST_EFFORT + grown / BYTES_AN_EFFORT),
+            _ => usize::MAX,
+        });
+        self.bytes = cell.hot_bytes();
+        if !cell.is_freezing() {
+            self.end_round(cell);
+        }
+    }
+
+    fn takes_sweep(&mut self, cell: &Cell, allowed: usize) -> bool {
+        let held = cell.state_bytes() - cell.frozen_size().unsaved_bytes;
+        let is_calm = cell.undo_bytes() <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
+        if held as f64 <= SWEEP_FROM * allowed as f64 {
+            self.wasteful_tasks = 0;
+            return false;
+        }
+        self.wasteful_tasks += usize::from(is_calm);
+        is_calm
+            && self.wasteful_tasks >= TASKS_BEFORE_SWEEP
+            && self.wasteful_tasks.is_power_of_two()
+    }
+
+    fn end_round(&mut self, cell: &Cell) {
+        /// About what a hot row takes at most, and what looking one over is worth in tasks.
+        const ROW_BYTES: usize = 256;
+        const BYTES_A_TASK: usize = 256 << 10;
+        let frozen = cell.frozen_size();
+        tracing::debug!(
+            view = cell.program().view().id,
+            self.bytes,
+            fixed = cell.fixed_bytes(),
+            ?frozen,
+            "froze"
+        );
+        let growth = (self.bytes as f64 * GROWTH_AFTER_FAILURE) as usize;
+        if frozen.rows.saturating_sub(self.rows_before_round) * ROW_BYTES < growth {
+            self.last_rest = (2 * self.last_rest + 1).min((self.bytes / BYTES_A_TASK) as u32);
+            self.rests_until = (self.bytes + growth, self.last_rest);
+        } else {
+            self.last_rest = 0;
+        }
+    }
+}

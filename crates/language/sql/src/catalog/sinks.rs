@@ -1,0 +1,194 @@
+//! `CREATE SINK` and `DROP SINK`.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+
+use super::{Catalog, Define, Kind, Steps, wrong_kind};
+use crate::tokens::{Unparsed, is_word};
+use crate::topic::{TopicOptions, take_string};
+use crate::{Defined, Destination, OUTBOX, Sink, SqlError, syntax};
+
+/// The gateway's `outbox.rs` says what they hold.
+const OUTBOX_COLUMNS: &str = "sink BIGINT, number BIGINT, body TEXT, reached BIGINT, backlog BIGINT, \
+    gateway TEXT, error TEXT, gaps BIGINT, PRIMARY KEY (sink, number)";
+
+pub(crate) enum SinkStatement {
+    /// The sink has no id yet.
+    Create {
+        sink: Sink,
+        if_not_exists: bool,
+    },
+    Drop {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+}
+
+impl SinkStatement {
+    pub fn is_next(parser: &Parser) -> bool {
+        ["CREATE", "DROP"]
+            .iter()
+            .any(|it| is_word(parser.peek_token_ref(), it))
+            && is_word(parser.peek_nth_token_ref(1), "SINK")
+    }
+
+    pub fn parse(parser: &mut Parser) -> Result<Self, Unparsed> {
+        let is_drop = is_word(&parser.next_token(), "DROP");
+        parser.advance_token();
+        if is_drop {
+            let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+            let names = parser.parse_comma_separated(|it| it.parse_object_name(false))?;
+            let names = names
+                .iter()
+                .map(syntax::relation_name)
+                .collect::<Result<_, _>>()?;
+            return Ok(Self::Drop { names, if_exists });
+        }
+        let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+        let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
+        parser.expect_keyword_is(Keyword::FROM)?;
+        let view = syntax::relation_name(&parser.parse_object_name(false)?)?;
+        let destination = destination(parser.parse_options(Keyword::WITH)?)?;
+        Ok(Self::Create {
+            sink: Sink {
+                id: 0,
+                name,
+                view,
+                destination,
+            },
+            if_not_exists,
+        })
+    }
+
+    pub(super) fn apply(self, catalog: &mut Catalog) -> Result<Defined, SqlError> {
+        let mut defined = Defined::default();
+        match self {
+            Self::Create {
+                sink,
+                if_not_exists,
+            } => {
+                defined.tag = "CREATE SINK".into();
+                if !catalog.sinks.contains_key(&sink.name) {
+                    defined.sink = Some(create(catalog, sink)?);
+                } else if !if_not_exists {
+                    return Err(SqlError::new(
+                        "42710",
+                        format!("sink \"{}\" already exists", sink.name),
+                    ));
+                }
+            }
+            Self::Drop { names, if_exists } => {
+                if let Some(name) = names
+                    .iter()
+                    .find(|it| !if_exists && !catalog.sinks.contains_key(*it))
+                {
+                    return Err(SqlError::new(
+                        "42704",
+                        format!("sink \"{name}\" does not exist"),
+                    ));
+                }
+                let mut doomed = names
+                    .iter()
+                    .filter_map(|it| Some(catalog.sinks.get(it)?.id))
+                    .collect();
+                add_doomed(catalog, &mut doomed, false)?;
+                catalog.remove(&doomed);
+                (defined.tag, defined.dropped) = ("DROP SINK".into(), doomed.into_iter().collect());
+            }
+        }
+        Ok(defined)
+    }
+}
+
+fn destination(mut options: Vec<sqlparser::ast::SqlOption>) -> Result<Destination, SqlError> {
+    let invalid = |message| Err(SqlError::new("22023", message));
+    let mut names = Vec::from_iter(options.iter().map(super::stream_text::name_of));
+    names.sort();
+    let is_known =
+        ["webhook", "kafka_topic", "kafka_brokers kafka_topic"].contains(&&*names.join(" "));
+    let url = take_string(&mut options, "webhook")?;
+    match (
+        url,
+        TopicOptions::take_for_stream(&mut options, &[])?.topic_after(0),
+    ) {
+        (Some(url), _) if is_known => {
+            let is_http = url.starts_with("http://") || url.starts_with("https://");
+            let is_clean = url.chars().all(|it| it.is_ascii_graphic() && it != '\\');
+            match Destination::Webhook(url) {
+                webhook if is_http && is_clean && !webhook.public().is_empty() => Ok(webhook),
+                _ => invalid("webhook must be a URL that starts with http:// or https://"),
+            }
+        }
+        (_, Some(topic)) if is_known => Ok(Destination::Topic(Box::new(topic))),
+        _ => invalid("a sink takes either webhook, or kafka_topic and perhaps kafka_brokers"),
+    }
+}
+
+fn create(catalog: &mut Catalog, sink: Sink) -> Result<Arc<Sink>, SqlError> {
+    match catalog.find(&sink.view) {
+        Some((Kind::View | Kind::Table, _)) => {}
+        Some(_) => return Err(wrong_kind(&sink.view, Kind::View)),
+        None => return Err(SqlError::no_relation(&sink.view)),
+    }
+    syntax::refuse([(
+        sink.view.contains('#'),
+        "a sink from a relation whose name has #",
+    )])?;
+    if catalog.sinks.is_empty() {
+        catalog.apply(&format!("CREATE TABLE \"{OUTBOX}\" ({OUTBOX_COLUMNS})"))?;
+    }
+    catalog.last_id += 1;
+    let sink = Arc::new(Sink {
+        id: catalog.last_id,
+        ..sink
+    });
+    catalog.sinks.insert(sink.name.clone(), sink.clone());
+    Ok(sink)
+}
+
+/// Adds to `doomed` the sinks of its views, or refuses unless `cascade` is set. The outbox goes with the last.
+pub(super) fn add_doomed(
+    catalog: &Catalog,
+    doomed: &mut BTreeSet<u64>,
+    cascade: bool,
+) -> Result<(), SqlError> {
+    for Sink { id, name, view, .. } in catalog.sinks.values().map(|it| &**it) {
+        if catalog.view(view).is_some_and(|it| doomed.contains(&it.id))
+            && doomed.insert(*id)
+            && !cascade
+        {
+            let message =
+                format!("cannot drop {view} because sink {name} depends on it: use CASCADE");
+            return Err(SqlError::new("2BP01", message));
+        }
+    }
+    if !catalog.sinks.is_empty() && catalog.sinks.values().all(|it| doomed.contains(&it.id)) {
+        doomed.extend(catalog.stream(OUTBOX).map(|it| it.id));
+        doomed.extend(catalog.view(OUTBOX).map(|it| it.id));
+    }
+    Ok(())
+}
+
+/// Fails if a statement has altered or dropped the outbox that sinks still need, or has made a view of it.
+pub(super) fn check_outbox(before: &Catalog, after: &Catalog) -> Result<(), SqlError> {
+    if before.sinks.is_empty() || after.sinks.is_empty() {
+        return Ok(());
+    }
+    let mut new = after
+        .views()
+        .chain(after.pending_views())
+        .filter(|it| it.id > before.last_id);
+    let is_touched = before.stream(OUTBOX) != after.stream(OUTBOX)
+        || new.any(|view| view.streams().any(|it| it.name == OUTBOX))
+        || after.plain_views().any(|it| it.reads.contains(OUTBOX));
+    match is_touched {
+        true => Err(SqlError::new(
+            "2BP01",
+            format!("table \"{OUTBOX}\" belongs to the sinks"),
+        )),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,86 @@
+"""Receivers for sinks, which check the order of what they get."""
+
+import json
+import threading
+from collections import Counter
+from collections.abc import Iterator
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+from support.harness import Cluster, ndjson
+
+ALERTS = """CREATE STREAM s (k INT, level INT);
+    CREATE MATERIALIZED VIEW alerts AS SELECT k FROM s GROUP BY k HAVING sum(level) > 0"""
+STATE = "SELECT state, backlog FROM skewproof.sinks"
+
+
+class Received:
+    """Changes in the order of their arrival, with repeats."""
+
+    def __init__(self) -> None:
+        self.arrivals: list[dict] = []
+
+    def changes(self) -> list[dict]:
+        """Checks that each first came in its turn, and that every repeat was the same."""
+        firsts: list[dict] = []
+        for change in list(self.arrivals):
+            if change["sequence"] == len(firsts):
+                firsts.append(change)
+            assert firsts[change["sequence"]] == change
+        versions = [it["version"] for it in firsts]
+        assert versions == sorted(versions)
+        return firsts
+
+    def story(self) -> list[tuple]:
+        return [(it["row"]["k"], it["diff"]) for it in self.changes() if "row" in it]
+
+    def rows(self) -> list[tuple]:
+        copies: Counter[tuple] = Counter()
+        for change in self.changes():
+            copies[tuple(change.get("row", {}).values())] += change["diff"]
+        assert min(copies.values(), default=0) >= 0
+        return sorted(copies.elements())
+
+
+class Webhook(Received):
+    """While its status is not 200, it keeps nothing."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        webhook, self.status = self, 200
+        self.paths: set[str] = set()
+
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), webhook.status
+                webhook.paths.add(self.path)
+                if status == 200:
+                    webhook.arrivals.extend({"id": body["id"], **it} for it in body["changes"])
+                self.send_response(status)
+                self.send_header("Location", "/elsewhere")
+                self.end_headers()
+
+            def log_message(self, *_: object) -> None:
+                pass
+
+        self.server = ThreadingHTTPServer(("127.0.0.1", 0), Handler)
+        self.base = f"http://127.0.0.1:{self.server.server_port}"
+        self.options = f"WITH (webhook = '{self.base}/hooks/secret')"
+
+
+@pytest.fixture
+def webhook() -> Iterator[Webhook]:
+    running = Webhook()
+    threading.Thread(target=running.server.serve_forever, daemon=True).start()
+    with running.server:
+        yield running
+        running.server.shutdown()
+
+
+def flash(cluster: Cluster, key: int, gateway: int = 0) -> list[tuple]:
+    """Has an alert come and go."""
+    for number, (level, rows) in enumerate([(1, [(key,)]), (-1, [])]):
+        cluster.produce("s", f"p{key}", number, ndjson([{"k": key, "level": level}]), gateway=gateway)
+        cluster.await_rows(f"SELECT k FROM alerts WHERE k = {key}", rows, gateway=gateway)
+    return [(key, 1), (key, -1)]
