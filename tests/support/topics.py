@@ -1,5 +1,6 @@
 """A Kafka topic that a stock client writes, and the queries that show what a stream made of it."""
 
+import contextlib
 import json
 import uuid
 
@@ -49,9 +50,16 @@ class Topic:
             producer.produce(self.name, body, key(value), partition=partition, on_delivery=note)
         assert producer.flush(PATIENCE) == 0 and not any(outcomes)
 
-    def delete_before(self, offset):
-        for done in self.admin.delete_records([TopicPartition(self.name, 0, offset)]).values():
-            done.result()
+    def delete_before(self, offset, partitions=(0,)):
+        """Asks until every copy has deleted them. A request can time out, or meet a leader that has moved."""
+
+        def is_deleted():
+            wanted = [TopicPartition(self.name, partition, offset) for partition in partitions]
+            with contextlib.suppress(KafkaException):
+                answers = self.admin.delete_records(wanted, request_timeout=15, operation_timeout=10)
+                return all(done.result().low_watermark >= offset for done in answers.values())
+
+        eventually(is_deleted)
 
     def read_into(self, cluster):
         """The brokers are named only if they do not hold the cluster's log."""

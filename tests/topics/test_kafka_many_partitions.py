@@ -2,8 +2,6 @@
 
 import time
 
-from confluent_kafka import TopicPartition
-
 from support.harness import PATIENCE, Cluster
 from support.rewritten_topics import Relays
 from support.topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
@@ -16,9 +14,12 @@ def test_a_restarted_copier_takes_far_fewer_round_trips_than_it_has_partitions(t
     topic, delay = Topic(kafka, PARTITIONS), 0
 
     def write(numbers):
+        errors = []
         for n in numbers:
-            topic.producer.produce(topic.name, f'{{"n": {n}}}', partition=n % PARTITIONS)
-        assert topic.producer.flush(PATIENCE) == 0
+            topic.producer.produce(
+                topic.name, f'{{"n": {n}}}', partition=n % PARTITIONS, on_delivery=lambda error, _: errors.append(error)
+            )
+        assert topic.producer.flush(PATIENCE) == 0 and not any(errors)
 
     def delayed(message):
         time.sleep(delay)
@@ -32,9 +33,7 @@ def test_a_restarted_copier_takes_far_fewer_round_trips_than_it_has_partitions(t
         cluster.await_rows(PROGRESS, [(old, "")])
         cluster.stop()
         # A partition that has lost its first message is known by its last.
-        trimmed = [TopicPartition(topic.name, partition, 5) for partition in range(0, PARTITIONS, 2)]
-        for done in topic.admin.delete_records(trimmed).values():
-            done.result()
+        topic.delete_before(5, range(0, PARTITIONS, 2))
         write(range(old, new))
         delay = ROUND_TRIP_SECONDS / 2
         cluster.start()

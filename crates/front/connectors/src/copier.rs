@@ -472,7 +472,7 @@ impl Copier {
             partitions.insert(partition, Partition::new(stretch, overlap));
         }
         let reading = readers.start(&starts)?;
-        for (partition, known) in lookups.ahead(&likely, &held) {
+        for (partition, known) in lookups.ahead(&likely, &held)? {
             partitions
                 .entry(partition)
                 .and_modify(|it| it.known = known);

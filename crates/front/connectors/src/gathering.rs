@@ -139,7 +139,7 @@ impl Gathering {
     pub fn is_continuous(&mut self, lookups: &mut Lookups) -> Result<bool> {
         let offsets = (self.partitions.iter())
             .filter_map(|(index, it)| Some((*index, it.stretch.history.first_unchecked()?)));
-        let mut known = lookups.together(&offsets.collect());
+        let mut known = lookups.together(offsets.collect())?;
         for (index, it) in &mut self.partitions {
             let source = &mut lookups.of(*index, known.remove(index).unwrap_or_default());
             if !it.stretch.history.is_continuous(source)? {

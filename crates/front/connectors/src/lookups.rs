@@ -6,12 +6,14 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 
+use crate::agreement::Fingerprint;
 use crate::history::{Found, Source};
-use crate::readers::Readers;
+use crate::readers::{REPORTS_ENDS, Readers};
 use crate::topics::{Access, BROKER_TIMEOUT};
 
 /// These consumers fetch little, and do not wait for more.
-const SETTINGS: [(&str, &str); 4] = [
+const SETTINGS: [(&str, &str); 5] = [
+    REPORTS_ENDS,
     ("fetch.wait.max.ms", "1"),
     ("fetch.error.backoff.ms", "20"),
     ("max.partition.fetch.bytes", "4096"),
@@ -19,6 +21,10 @@ const SETTINGS: [(&str, &str); 4] = [
 ];
 /// How often a lookup checks whether it has passed the partition's end.
 const END_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// This many single lookups take about as long as asking together again.
+const FEW: usize = 4;
+/// How often in a row the brokers may leave all of many lookups unanswered, before that is an error.
+const FRUITLESS_ROUNDS: u32 = 3;
 
 /// What has just been found at some offsets of one partition.
 pub type Known = BTreeMap<u64, Found>;
@@ -44,18 +50,24 @@ impl<'a> Lookups<'a> {
 
     /// Looks up an offset in each of many partitions at once, which takes about as long as in one.
     /// Whatever it does not find is looked up singly, when it is needed.
-    pub fn together(&mut self, offsets: &BTreeMap<i32, u64>) -> BTreeMap<i32, Known> {
-        if offsets.is_empty() {
-            return BTreeMap::new();
-        }
-        let found = self.readers().and_then(|it| it.first_messages(offsets));
-        // Consumers that have failed may hold more errors.
-        self.readers.take_if(|_| found.is_err());
-        let known = |(partition, message)| {
-            let offset = *offsets.get(&partition)?;
-            Some((partition, [(offset, Found::Message(message))].into()))
-        };
-        found.into_iter().flatten().filter_map(known).collect()
+    pub fn together(&mut self, offsets: BTreeMap<i32, u64>) -> Result<BTreeMap<i32, Known>> {
+        in_rounds(offsets, |missing| self.round(missing))
+    }
+
+    /// Asks once for all of these, and gives the answers of [`Readers::first_messages`].
+    fn round(&mut self, offsets: &BTreeMap<i32, u64>) -> Result<Answers> {
+        self.readers()?.first_messages(offsets).or_else(|_| {
+            // Consumers that have failed may hold more errors.
+            self.readers = None;
+            // One offset that is no longer held fails the whole round, so those are left to single lookups.
+            // If there is none, only single lookups can tell which partition is at fault.
+            let partitions = Vec::from_iter(offsets.keys().copied());
+            let held = self.readers()?.all_held(&partitions)?;
+            let is_held = |it: &i32| held.get(it).is_some_and(|held| held.contains(&offsets[it]));
+            let (kept, gone): (Vec<_>, Vec<_>) = partitions.into_iter().partition(is_held);
+            let singly = if gone.is_empty() { kept } else { gone };
+            Ok(singly.into_iter().map(|it| (it, None)).collect())
+        })
     }
 
     /// Makes the [likely lookups](crate::history::History::likely_lookups) of partitions that hold
@@ -64,10 +76,10 @@ impl<'a> Lookups<'a> {
         &mut self,
         likely: &BTreeMap<i32, (u64, Option<u64>)>,
         held: &BTreeMap<i32, Range<u64>>,
-    ) -> BTreeMap<i32, Known> {
+    ) -> Result<BTreeMap<i32, Known>> {
         let is_held = |(partition, offset): &(i32, u64)| held[partition].contains(offset);
         let firsts = (likely.iter()).map(|(partition, (first, _))| (*partition, *first));
-        let mut all = self.together(&firsts.filter(is_held).collect());
+        let mut all = self.together(firsts.filter(is_held).collect())?;
         let mut lasts = BTreeMap::new();
         for (&partition, &(first, last)) in likely {
             let known = all.entry(partition).or_default();
@@ -78,10 +90,10 @@ impl<'a> Lookups<'a> {
                 lasts.extend(last.map(|last| (partition, last)).filter(is_held));
             }
         }
-        for (partition, known) in self.together(&lasts) {
+        for (partition, known) in self.together(lasts)? {
             all.entry(partition).or_default().extend(known);
         }
-        all
+        Ok(all)
     }
 
     /// The lookups in one partition, of which some are `known`.
@@ -119,6 +131,36 @@ impl<'a> Lookups<'a> {
     }
 }
 
+/// The first message of each partition that has answered, or `None` if only a single lookup can tell.
+type Answers = BTreeMap<i32, Option<Fingerprint>>;
+
+/// Asks again, together, for whatever a round leaves unanswered. So a stall of the brokers costs its
+/// own length, and not a lookup for each partition.
+fn in_rounds(
+    mut missing: BTreeMap<i32, u64>,
+    mut round: impl FnMut(&BTreeMap<i32, u64>) -> Result<Answers>,
+) -> Result<BTreeMap<i32, Known>> {
+    let (mut known, mut fruitless) = (BTreeMap::new(), 0);
+    while !missing.is_empty() {
+        let answers = round(&missing)?;
+        fruitless = if answers.is_empty() { fruitless + 1 } else { 0 };
+        for (partition, message) in answers {
+            if let Some((offset, message)) = missing.remove(&partition).zip(message) {
+                known.insert(partition, [(offset, Found::Message(message))].into());
+            }
+        }
+        if missing.len() <= FEW {
+            break;
+        }
+        ensure!(
+            fruitless < FRUITLESS_ROUNDS,
+            "{} partitions do not answer",
+            missing.len()
+        );
+    }
+    Ok(known)
+}
+
 struct InPartition<'a, 'b> {
     lookups: &'a mut Lookups<'b>,
     partition: i32,
@@ -131,5 +173,42 @@ impl Source for InPartition<'_, '_> {
             Some(found) => Ok(found),
             None => self.lookups.at(self.partition, offset),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn wanted() -> BTreeMap<i32, u64> {
+        (0..120).map(|partition| (partition, 7)).collect()
+    }
+
+    #[test]
+    fn lookups_that_a_stall_left_unanswered_are_asked_together_again() {
+        let message = Fingerprint {
+            epoch: 0,
+            offset: 7,
+            millis: 0,
+            checksum: 0,
+        };
+        let (mut asked, mut answered) = (Vec::new(), [20, 0, 100].into_iter());
+        let known = in_rounds(wanted(), |missing| {
+            asked.push(missing.len());
+            let partitions = missing.keys().take(answered.next().unwrap());
+            // The consumers disagree about partition 3.
+            Ok(partitions
+                .map(|&it| (it, (it != 3).then_some(message)))
+                .collect())
+        })
+        .unwrap();
+        assert_eq!(asked, [120, 100, 100]);
+        assert!(known.keys().copied().eq((0..120).filter(|it| *it != 3)));
+    }
+
+    #[test]
+    fn brokers_that_stay_silent_are_an_error() {
+        let error = in_rounds(wanted(), |_| Ok(Answers::new())).err().unwrap();
+        assert_eq!(error.to_string(), "120 partitions do not answer");
     }
 }

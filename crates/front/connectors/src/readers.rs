@@ -77,12 +77,13 @@ impl Readers {
         Ok(held)
     }
 
-    /// The first message from each of these partitions and offsets, if both consumers give the same
-    /// one in time. Nothing is being read afterwards.
+    /// The first message from each of these partitions and offsets. It is `None` where there is none, or
+    /// the consumers disagree. A partition that has not answered both in time is left out.
+    /// Nothing is being read afterwards.
     pub fn first_messages(
         &self,
         offsets: &BTreeMap<i32, u64>,
-    ) -> Result<BTreeMap<i32, Fingerprint>> {
+    ) -> Result<BTreeMap<i32, Option<Fingerprint>>> {
         self.start(offsets)?;
         let mut found = [BTreeMap::new(), BTreeMap::new()];
         let deadline = Instant::now() + BROKER_TIMEOUT;
@@ -94,9 +95,12 @@ impl Readers {
             }
         }
         self.stop()?;
-        let [mut one, other] = found;
-        one.retain(|partition, message| other.get(partition) == Some(message));
-        Ok(one)
+        let [one, other] = found;
+        let agreed = |(partition, message): (i32, Option<Fingerprint>)| {
+            let is_agreed = *other.get(&partition)? == message;
+            Some((partition, message.filter(|_| is_agreed)))
+        };
+        Ok(one.into_iter().filter_map(agreed).collect())
     }
 
     /// Adds the first message of each partition that has one ready, and stops reading that partition.
@@ -104,18 +108,20 @@ impl Readers {
     fn take_first_messages(
         &self,
         consumer: &TopicConsumer,
-        found: &mut BTreeMap<i32, Fingerprint>,
+        found: &mut BTreeMap<i32, Option<Fingerprint>>,
     ) -> Result<()> {
         let mut wait = TURN;
         while let Some(message) = consumer.poll(std::mem::take(&mut wait)) {
-            let message = match message {
+            let (partition, first) = match message {
+                Ok(message) => (message.partition(), Some(fingerprint(&message)?)),
+                Err(KafkaError::PartitionEOF(partition)) => (partition, None),
                 Err(error) if is_transient(&error) => break,
-                message => message?,
+                Err(error) => return Err(error.into()),
             };
-            if let Entry::Vacant(entry) = found.entry(message.partition()) {
-                entry.insert(fingerprint(&message)?);
+            if let Entry::Vacant(entry) = found.entry(partition) {
+                entry.insert(first);
                 let mut done = TopicPartitionList::new();
-                done.add_partition(&self.topic, message.partition());
+                done.add_partition(&self.topic, partition);
                 consumer.incremental_unassign(&done)?;
             }
         }
