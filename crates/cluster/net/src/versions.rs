@@ -16,8 +16,8 @@ use skewproof_control::{Format, StoredFormat, Unreadable};
 use crate::message::Envelope;
 
 /// The oldest version that this build speaks.
-pub const OLDEST: u8 = 22;
-const NEWEST: u8 = 22;
+pub const OLDEST: u8 = 24;
+const NEWEST: u8 = 24;
 /// Stands in for the next release's version in a rehearsal. Its bodies are MessagePack, which no other reads.
 const TRIAL: u8 = NEWEST + 1;
 
