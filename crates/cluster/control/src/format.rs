@@ -15,7 +15,7 @@
 //! Renaming, removing or reinterpreting anything needs a step in the `upgrade` crate's migration.
 
 use bytes::Bytes;
-use serde::{Serialize, de::DeserializeOwned};
+use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 
 /// The format of control entries. Raise it, once between two releases, when they need a migration.
 pub const STORED: StoredFormat = StoredFormat(26);
@@ -76,6 +76,14 @@ impl Format {
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unreadable> {
         postcard::from_bytes(body(self.0, bytes)?).map_err(malformed)
     }
+}
+
+/// Checkpoints of earlier releases end without the last fields. Damage cannot be taken for
+/// that, because a blob's checksum is verified before it is decoded.
+pub fn none_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 fn body(format: u8, bytes: &[u8]) -> Result<&[u8], Unreadable> {

@@ -48,6 +48,8 @@ pub enum LagChange {
     CaughtUp,
     /// The view has been tried again with success, so its suspension is over.
     Resume,
+    /// The views that are read from this shared view get cells of their own. Only logs of 22415ca5 have it.
+    Unshare,
     /// A narrow shared view is built from this wide one, which answers meanwhile.
     Narrow {
         /// Its definition, but for its id and name.
@@ -276,6 +278,7 @@ impl ControlState {
             LagChange::LetGo(why) if self.may_let_go(view) => return self.let_go(view, &why),
             LagChange::OverLimit { .. } | LagChange::LetGo(_) | LagChange::Resync => return,
             LagChange::Unbuildable(why) => return self.let_go(view, &why),
+            LagChange::Unshare => return self.unshare(view),
             LagChange::Narrow { catalog_epoch, .. } if catalog_epoch != self.catalog_epoch => {
                 return;
             }

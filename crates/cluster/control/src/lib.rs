@@ -77,7 +77,7 @@ pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
 };
 pub use eras::Eras;
-pub use format::{Format, STORED, StoredFormat, Unreadable};
+pub use format::{Format, STORED, StoredFormat, Unreadable, none_if_absent};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
 pub use holding::Start;
 pub use kept::{Keep, KeptView, NewKept, is_kept};

@@ -220,6 +220,16 @@ impl ControlState {
         Some(())
     }
 
+    /// Has each view of a shared view built by itself, and never shared again.
+    pub(crate) fn unshare(&mut self, shared: ViewId) {
+        for (&view, instance) in &mut Arc::make_mut(&mut self.sharing).0 {
+            if instance.wanted == shared && view != shared {
+                (instance.wanted, instance.was_failed) = (view, true);
+            }
+        }
+        self.deploy();
+    }
+
     /// Has those of `members` that are to be read from `wide` change over to an heir of it with this definition.
     pub(crate) fn narrow(&mut self, wide: ViewId, narrow: &View, mut members: Vec<ViewId>) {
         members.retain(|view| self.sharing.0.get(view).is_some_and(|it| it.wanted == wide));

@@ -14,13 +14,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use arrow::array::RecordBatch;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skewproof_control::{Blob, Version};
+use skewproof_control::{Blob, Version, none_if_absent};
 use skewproof_input::{Fresh, Malformed, Producer, Records, Seen, pack};
 use skewproof_query::{Catalog, Row, Stream};
 
 use crate::dated_ahead::DatedAhead;
 use crate::high_water::HighWaterMarks;
-use crate::partition_state::{PartitionState, none_if_absent};
+use crate::partition_state::PartitionState;
 
 /// A segment under this size is written again with its stream's next records, so that a slow stream
 /// does not leave a blob for every trim.

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use arrow::array::{Float64Array, RecordBatch};
-use serde::{Deserialize, Deserializer, Serialize};
-use skewproof_control::Position;
+use serde::{Deserialize, Serialize};
+use skewproof_control::{Position, none_if_absent};
 use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
 use skewproof_query::{Catalog, Input, Marks, Type, View};
 
@@ -34,14 +34,6 @@ pub struct PartitionState {
     /// The records in the prefix that are dated in the future. `high_water` does not show their times.
     #[serde(deserialize_with = "none_if_absent")]
     pub dated_ahead: DatedAhead,
-}
-
-/// Checkpoints of earlier releases end without the last fields. Damage cannot be taken for
-/// that, because a blob's checksum is verified before it is decoded.
-pub(crate) fn none_if_absent<'de, D: Deserializer<'de>, T: Deserialize<'de> + Default>(
-    rest: D,
-) -> Result<T, D::Error> {
-    Ok(T::deserialize(rest).unwrap_or_default())
 }
 
 impl PartitionState {

@@ -12,7 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use skewproof_checkpoint::{Blob, Error, Extent, Part, PendingExtent, Store};
-use skewproof_control::STORED;
+use skewproof_control::{STORED, none_if_absent};
 use skewproof_hypercube::{CellIndex, Plan};
 
 /// A page's alias and its number in the cell.
@@ -31,6 +31,7 @@ pub struct Manifest<P = Extent> {
     /// also has the rows that other cells own, and those must be left out when it is read.
     pub(crate) owner: Option<Bytes>,
     /// The cell's time, if it can be attached. Its hot pages then have other cells' rows too.
+    #[serde(deserialize_with = "none_if_absent")]
     pub(crate) time_micros: Option<i64>,
 }
 

@@ -48,6 +48,9 @@ pub(super) struct Reference {
     now: i64,
 }
 
+/// Segments of this encoding have the same blocks, but no footer. So their rows can be read, but not attached.
+const FOOTERLESS_ENCODING: u8 = 1;
+
 /// The number of the page that has a frozen id.
 pub(super) fn page_number(id: u32) -> u32 {
     FIRST_PAGE + id / PAGE_ROWS as u32
@@ -98,6 +101,26 @@ impl Cell {
 }
 
 impl Reference {
+    fn decode(bytes: &[u8]) -> Option<Self> {
+        match *bytes.first()? {
+            ENCODING => postcard::from_bytes(bytes).ok(),
+            FOOTERLESS_ENCODING => {
+                let (encoding, width, offsets, live, now) = postcard::from_bytes(bytes).ok()?;
+                Some(Self {
+                    encoding,
+                    width,
+                    offsets,
+                    live,
+                    first_id: 0,
+                    footer: 0..0,
+                    greatest_count: 0,
+                    now,
+                })
+            }
+            _ => None,
+        }
+    }
+
     /// Most rows are live, and zeros are stored in fewer bytes than ones.
     fn inverted(mut self) -> Self {
         Arc::make_mut(&mut self.live)
@@ -120,10 +143,8 @@ impl Program {
             Arc::clone((self.inputs.get(alias).or(self.relations.get(alias))).ok_or_else(unfit)?);
         let layout = table_number(self, alias).and_then(|table| Layout::new(self, table));
         let layout = layout.ok_or_else(unfit)?;
-        let reference: Reference = postcard::from_bytes(reference).map_err(|_| unfit())?;
-        if (reference.encoding, reference.width)
-            != (ENCODING, (layout.width.words, layout.width.sums))
-        {
+        let reference = Reference::decode(reference).ok_or_else(unfit)?;
+        if reference.width != (layout.width.words, layout.width.sums) {
             return Err(unfit());
         }
         let page = FrozenPage {
