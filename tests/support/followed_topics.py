@@ -14,8 +14,8 @@ def encoded(value: object) -> bytes | None:
 
 
 class Changes(Topic):
-    def __init__(self, kafka: Kafka, partitions: int = 1) -> None:
-        super().__init__(kafka, partitions)
+    def __init__(self, kafka: Kafka, partitions: int = 1, **more: Any) -> None:
+        super().__init__(kafka, partitions, **more)
         self.written = 0
 
     def send(self, messages: list[tuple[object, object]], partition: int = 0, **more: Any) -> None:

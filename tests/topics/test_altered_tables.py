@@ -33,13 +33,13 @@ def test_a_declaration_applies_the_changes_that_were_rejected_for_lack_of_it(tmp
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", expected)
         topic.await_copied(cluster, table)
         records = f"SELECT records FROM skewproof.streams WHERE stream = '{table}'"
-        cluster.await_rows(records, [(4 + 7,)])
+        cluster.await_rows(records, [(4 + 4,)])
 
         cluster.crash()
         cluster.start()
         topic.send([change(6, 3000)])
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", [*expected, (6, 3)])
-        cluster.await_rows(records, [(4 + 7 + 1,)])
+        cluster.await_rows(records, [(4 + 4 + 1,)])
         assert cluster.sql(f"SELECT count(*) FROM {table}_rejected") == [(4,)]
 
 
@@ -120,7 +120,7 @@ def test_altering_a_table_brings_back_no_row_whose_deletion_the_topic_has_droppe
 
 def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_move(cluster, kafka):
     """An aborted transaction leaves the same hole as compaction does."""
-    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    topic, now = Changes(kafka, partitions=2, settings={"cleanup.policy": "compact"}), int(time.time() * 1000)
     topic.send([(0, {"at": None})], timestamp=now - 4)
     topic.send([(1, {"at": 1}), (3, {"at": 1})], partition=1, timestamp=now - 3)
     aborting = topic.new_producer({"transactional.id": topic.name})
@@ -165,3 +165,36 @@ def test_a_message_that_follows_an_alter_fills_the_new_column(cluster, kafka):
         topic.send([(n, {f"c{n}": n})])
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT c{n} FROM {table} WHERE id = {n}") == [(n,)]
+
+
+def test_a_transactions_marker_is_not_taken_for_a_dropped_message(cluster, kafka):
+    topic = Changes(kafka, partitions=2)
+    producer = topic.new_producer({"transactional.id": topic.name})
+    producer.init_transactions(PATIENCE)
+    for key in range(4):
+        producer.begin_transaction()
+        producer.produce(topic.name, '{"at": 1}', str(key), 0)
+        producer.commit_transaction(PATIENCE)
+    table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP")
+    cluster.await_rows(f"SELECT count(*) FROM {table}_rejected", [(4,)])
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(4,)])
+
+
+def test_a_moved_key_that_is_written_with_an_exponent_keeps_its_newer_row(cluster, kafka):
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    topic.send([(None, b'{"id": 7e0, "v": 1}')], partition=1, timestamp=now - 2)
+    topic.send([(None, b'{"id": 7e0, "v": 2}')], partition=0, timestamp=now - 1)
+    table = topic.table(cluster, "id BIGINT PRIMARY KEY, v INT NOT NULL")
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT * FROM {table}") == [(7, 2)]
+
+
+def test_a_deletion_under_a_wider_key_leaves_another_row_alone(cluster, kafka):
+    topic = Changes(kafka)
+    east, west, other = {"id": 1, "zone": "east"}, {"id": 1, "zone": "west"}, {"id": 2, "zone": "west"}
+    topic.send([(east, east), (west, west), (east, None), (other, other), (other, None), (other, None)])
+    table = topic.table(cluster, "id INT PRIMARY KEY, zone TEXT")
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT * FROM {table}") == [(1, "west")]
+    cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(2,)])

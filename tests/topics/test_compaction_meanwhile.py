@@ -74,7 +74,7 @@ def test_a_deletion_does_not_vanish_unnoticed_while_a_table_copies_slowly(tmp_pa
         cluster.await_rows(f"SELECT min(kafka_offset) FROM {table}_rejected WHERE error LIKE '%delete.retention.ms%'", [(2,)])
 
 
-def test_a_moved_keys_deletion_does_not_vanish_unnoticed_during_a_second_reading(tmp_path: Path, kafka: Kafka) -> None:
+def test_a_moved_key_stays_deleted_if_its_tombstone_goes_during_a_second_reading(tmp_path: Path, kafka: Kafka) -> None:
     with Registry() as registry, Cluster(tmp_path, workers=1) as cluster:
         for name in "ab":
             registry.add(name, {"schema": json.dumps({"type": "record", "name": name, "fields": [{"name": "v", "type": "int"}]})})
@@ -90,12 +90,13 @@ def test_a_moved_keys_deletion_does_not_vanish_unnoticed_during_a_second_reading
         # The second reading stops at this schema, between the first key's row and its deletion.
         registry.schemas[1]["references"] = [{"name": "missing", "subject": "missing", "version": 1}]
         cluster.sql(f"ALTER TABLE {table} SET (epoch = 'ms')")
-        cluster.await_rows(f"SELECT min(id) FROM {table}", [(1,)])
         compact_away_the_tombstone(topic)
         cluster.crash()
         del registry.schemas[1]["references"]
         cluster.start()
+        topic.send([(5, row(1))])
         topic.await_copied(cluster, table)
         cluster.await_rows(
-            f"SELECT kafka_partition FROM {table}_rejected WHERE kafka_partition = 1 AND error LIKE '%row back%'", [(1,)]
+            f"SELECT kafka_partition FROM {table}_rejected WHERE kafka_partition = 0 AND error LIKE '%not applied again%'", [(0,)]
         )
+        assert cluster.sql(f"SELECT min(id) FROM {table}") == [(2,)]

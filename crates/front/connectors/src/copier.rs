@@ -31,6 +31,7 @@ use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
+use crate::changes::Changes;
 use crate::checks::Checks;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
@@ -42,7 +43,7 @@ use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
 use crate::recent::Recent;
 use crate::registered::Transcoder;
-use crate::sequence::{Floor, Sequence};
+use crate::sequence::{Earlier, Sequence};
 use crate::stretch::Stretch;
 use crate::topics::{Access, BROKER_TIMEOUT, first_wanted};
 use crate::{Share, Topics, holes, reread, rows};
@@ -94,9 +95,7 @@ enum Ended {
 /// What an attempt goes on from.
 struct Start {
     progress: Vec<Progress>,
-    /// The reading's [floor](reread), and whether that has yet to be saved.
     scanned: reread::Scanned,
-    is_floor_new: bool,
 }
 
 struct Stop(mpsc::Receiver<()>);
@@ -223,7 +222,7 @@ impl Copier {
                 (access, readers),
                 &mut lookups,
                 description,
-                &start,
+                start,
                 distance,
             )?;
             saved.send_replace(gathering.starts());
@@ -276,7 +275,7 @@ impl Copier {
         Ok(())
     }
 
-    /// `None` if the copier is stopped while it looks for a new reading's floor.
+    /// `None` if the copier is stopped while it scans for a [second reading](reread).
     fn start_of(
         &self,
         access: Access,
@@ -284,26 +283,24 @@ impl Copier {
         lag: &mut Lag,
         stop: &Stop,
     ) -> Result<Option<Start>> {
-        let (mut progress, mut found) = (self.progress(topic)?, None);
-        if reread::known_floor(access, topic, &progress).is_none() {
-            let mut measured = Instant::now();
-            found = reread::find_floor(access, topic, &progress, |starts| {
-                if measured.elapsed() > MEASURING_INTERVAL {
-                    let ours = starts.iter().filter(|it| self.holds(*it.0));
-                    let ours = Saved::from_iter(ours.map(|(at, offset)| (*at, *offset)));
-                    self.report(lag.measure(|| ours.clone()));
-                    measured = Instant::now();
-                }
-                !stop.comes_within(Duration::ZERO)
-            })?;
-            progress = self.progress(topic)?;
-        }
-        let known = reread::known_floor(access, topic, &progress);
-        Ok(known.or(found).map(|scanned| Start {
-            progress,
-            scanned,
-            is_floor_new: known.is_none(),
-        }))
+        let progress = self.progress(topic)?;
+        let Some(changes) = Changes::new(&self.stream).filter(|_| self.topic.rereads > 0) else {
+            let scanned = reread::Scanned::default();
+            return Ok(Some(Start { progress, scanned }));
+        };
+        let (mut measured, mut transcoder) = (Instant::now(), lock(&self.transcoder));
+        let readers = (&changes, transcoder.as_mut());
+        let scanned = reread::scan(access, topic, &progress, readers, |starts| {
+            if measured.elapsed() > MEASURING_INTERVAL {
+                let ours = starts.iter().filter(|it| self.holds(*it.0));
+                let ours = Saved::from_iter(ours.map(|(at, offset)| (*at, *offset)));
+                self.report(lag.measure(|| ours.clone()));
+                measured = Instant::now();
+            }
+            !stop.comes_within(Duration::ZERO)
+        })?;
+        let progress = self.progress(topic)?;
+        Ok(scanned.map(|scanned| Start { progress, scanned }))
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
@@ -425,7 +422,7 @@ impl Copier {
         (access, readers): (Access<'a>, &'a Readers),
         lookups: &mut Lookups,
         topic: &Description,
-        from: &Start,
+        from: Start,
         distance: u64,
     ) -> Result<(Gathering, Feed<'a>)> {
         let (progress, rereads) = (&from.progress[..], self.topic.rereads);
@@ -453,10 +450,7 @@ impl Copier {
             let mut stretch =
                 Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
-            stretch.new_floor = from.is_floor_new.then_some(from.scanned);
-            if let Some(past) = pasts.get(&partition) {
-                stretch.watch_reading(from.scanned, *past);
-            }
+            stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
             if self.stream.table.is_some()
                 && copied.get(&partition).or(pasts.get(&partition)).is_some()
             {
@@ -477,11 +471,12 @@ impl Copier {
                 .entry(partition)
                 .and_modify(|it| it.known = known);
         }
-        let floor = Floor {
-            millis: from.scanned.floor_millis,
+        let earlier = Earlier {
+            scanned: from.scanned,
             pasts,
         };
-        let sequence = Sequence::resume(&self.stream, topic, progress, highest_lsn, recent, floor);
+        let sequence =
+            Sequence::resume(&self.stream, topic, progress, highest_lsn, recent, earlier);
         let gathering = Gathering::new(partitions, sequence);
         let feed = match is_merged {
             true => Feed::merged(

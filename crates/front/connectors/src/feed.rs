@@ -42,7 +42,7 @@ pub struct Fetched<'a> {
 }
 
 impl<'a> Fetched<'a> {
-    fn new(message: &'a BorrowedMessage, fingerprint: Fingerprint, breaks: u64) -> Self {
+    pub fn new(message: &'a BorrowedMessage, fingerprint: Fingerprint, breaks: u64) -> Self {
         Self {
             partition: message.partition(),
             fingerprint,

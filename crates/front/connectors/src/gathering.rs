@@ -67,7 +67,9 @@ impl Gathering {
         lookups: &mut Lookups,
         mut transcoder: Option<&mut Transcoder>,
     ) -> Result<()> {
-        self.sequence.iter_mut().for_each(Sequence::begin_fetch);
+        if let Some(sequence) = &mut self.sequence {
+            sequence.begin_fetch(crate::holes::now().as_millis() as u64);
+        }
         let (most, mut count, mut bytes) = (most_messages(stream), 0, 0);
         let scales = Scales::new(stream);
         feed.deliver(Instant::now() + GATHERING, |mut fetched| {

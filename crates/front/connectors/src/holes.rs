@@ -12,12 +12,9 @@ use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::client::DefaultClientContext;
 
 use crate::agreement::Fingerprint;
-use crate::reread::{Past, Scanned};
+use crate::reread::Past;
 use crate::topics::{Access, BROKER_TIMEOUT};
 
-const DURING_A_READING: &str = "the topic dropped messages before this offset while the table was \
-    reading it again, so a key that has moved to this partition may have its older row back; unless each \
-    key stays in one partition, make the table again from a new snapshot";
 const IN_AN_OLD_BACKLOG: &str = "the table was further behind in this partition than the \
     topic's delete.retention.ms, and messages before this offset are gone, so rows that were deleted \
     meanwhile may have stayed here; make the table again";
@@ -81,30 +78,15 @@ impl Backlog {
 
 /// Looks out for a hole among some of a partition's offsets.
 pub struct Watch {
-    /// A hole that is no later does no harm.
-    floor_millis: u64,
     unread: Past,
     /// What the rejects say of one.
     pub notice: &'static str,
 }
 
 impl Watch {
-    /// For a hole from `next` on that a [second reading's](crate::reread) scan did not see.
-    pub fn of_reading(scanned: Scanned, past: Past, next: u64) -> Option<Self> {
-        scanned.may_have_moved.then_some(Self {
-            floor_millis: scanned.floor_millis,
-            unread: Past {
-                first: past.first.max(next),
-                ..past
-            },
-            notice: DURING_A_READING,
-        })
-    }
-
     /// For any hole in a backlog that has waited too long.
     fn of_backlog(first: u64, end: u64) -> Self {
         Self {
-            floor_millis: 0,
             unread: Past {
                 first,
                 end,
@@ -121,7 +103,7 @@ impl Watch {
 
     /// Whether there is such a hole just before the partition's next message.
     pub fn finds_hole_before(&mut self, message: Fingerprint) -> bool {
-        self.unread.pass(message) > self.floor_millis
+        self.unread.pass(message) > 0
     }
 }
 

@@ -23,6 +23,7 @@ mod holes;
 mod horizon;
 mod lag;
 mod lanes;
+mod last_changes;
 mod lookups;
 mod lsn;
 mod merge;

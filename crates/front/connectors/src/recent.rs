@@ -61,6 +61,8 @@ pub struct Recent {
     pub placement: Option<Placement>,
     /// No partition's `forgotten_until` is later.
     forgotten_until: u64,
+    /// The gateway's clock when this fetch began.
+    now_millis: u64,
     /// Whether a change was met that a greater depth could judge. Nothing may be saved then.
     pub is_too_shallow: bool,
 }
@@ -91,6 +93,7 @@ impl Recent {
             most_depth,
             placement: may_keys_move.then(|| Placement::new(partitions)),
             forgotten_until: 0,
+            now_millis: 0,
             is_too_shallow: false,
         }
     }
@@ -124,8 +127,11 @@ impl Recent {
     pub fn note(&mut self, key: &Row, new: Origin, is_new: bool) -> Succession {
         let hash = self.last.hasher().hash_one(key);
         let lane = self.partitions.entry(new.partition).or_default();
-        if lane.messages.is_empty() && !is_new {
-            lane.forgotten_until = lane.forgotten_until.min(new.millis);
+        // What came before the remembered changes is older than they are only if they include the latest.
+        if !is_new && (new.millis >= lane.forgotten_until || lane.forgotten_until > self.now_millis)
+        {
+            let first = lane.messages.front().map_or(new.millis, |it| it.2);
+            lane.forgotten_until = lane.forgotten_until.min(first);
         }
         let succession = match self.last.get(&hash).copied() {
             None if is_new && self.is_too_late(new) => {
@@ -155,13 +161,15 @@ impl Recent {
     }
 
     /// Call it only when all that was noted has been saved, so that no move within a fetch is missed.
-    pub fn forget_the_oldest(&mut self) {
+    pub fn forget_the_oldest(&mut self, now_millis: u64) {
+        self.now_millis = now_millis;
         for (&partition, lane) in &mut self.partitions {
-            // One message that is dated too late must not put all others in doubt.
+            // One message that is dated in the future must not put all others in doubt.
             let newest = lane.messages.back().map_or(0, |it| it.2);
             let excess = lane.messages.len().saturating_sub(self.depth);
             for (hash, offset, millis) in lane.messages.drain(..excess) {
-                lane.forgotten_until = lane.forgotten_until.max(millis.min(newest));
+                let limit = if millis > now_millis { newest } else { millis };
+                lane.forgotten_until = lane.forgotten_until.max(millis.min(limit));
                 lane.can_go_back = true;
                 self.forgotten_until = self.forgotten_until.max(lane.forgotten_until);
                 let last = self.last.get(&hash);
@@ -190,7 +198,7 @@ mod tests {
                 lsn: None,
                 source_millis: None,
             };
-            recent.forget_the_oldest();
+            recent.forget_the_oldest(1000);
             recent.note(&vec![Value::Int(key)], origin, true)
         };
         assert_eq!(note(1, 0, 0, 10), Succession::InPlace);
@@ -201,5 +209,9 @@ mod tests {
         (1..500).for_each(|offset| drop(note(3, 1, offset, 30)));
         assert_eq!(note(1, 0, 501, 19), Succession::Outdated(TOO_LATE.into()));
         assert_eq!(note(1, 0, 502, 40), Succession::InPlace);
+        // A backfill's old timestamps do not hide how late the forgotten changes are.
+        assert_eq!(note(4, 1, 500, 90), Succession::InPlace);
+        (501..999).for_each(|offset| drop(note(3, 1, offset, 31)));
+        assert_eq!(note(4, 0, 503, 80), Succession::Outdated(TOO_LATE.into()));
     }
 }

@@ -1,14 +1,14 @@
 //! Finds which of a topic's changes an altered table may apply a second time.
 //!
-//! A change must not be applied again if its key had a later one in another partition, which the topic
-//! has since dropped. So a new reading first scans what was copied for missing offsets. The *floor* is
-//! the time of the last of those or, if that is earlier, the time since which
-//! [no key has moved](crate::placement). Every later change of a key is still there for a change that is
-//! not below the floor. Those below it are passed over, and the rejects say so.
+//! An older change must never replace a newer one. So a reading first scans what was copied, and applies
+//! only [each key's last change](crate::last_changes).
 //!
-//! The floor is saved with the reading's first entry. If it rose meanwhile, a row could be taken back to
-//! an earlier state and left there. So if the topic drops more during the reading, and keys may have
-//! moved, all that can be done is to [say so](crate::holes).
+//! The topic may also have dropped a key's later change and kept an earlier one, if they were in two
+//! partitions or the key was written in two ways. So the scan looks for missing offsets too. The *floor*
+//! is the time of the last of those or, if that is earlier, the time since which no key has
+//! [moved](crate::placement) or changed its form. Changes below it are passed over, and the rejects say so.
+//!
+//! Nothing of a scan is saved. A copier that resumes an unfinished reading scans again.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -19,15 +19,20 @@ use skewproof_input::{Producer, Progress, TopicNote};
 use skewproof_query::MessageKey;
 
 use crate::agreement::Fingerprint;
+use crate::changes::Changes;
 use crate::describe::Description;
+use crate::feed::Fetched;
 use crate::history::unpack_last;
+use crate::holes::tombstone_life;
+use crate::last_changes::LastChanges;
 use crate::placement::Placement;
 use crate::readers::{REPORTS_ENDS, Readers};
+use crate::registered::Transcoder;
 use crate::stretch::first_generation;
 use crate::topics::Access;
 
 pub const BELOW_THE_FLOOR: &str = "this change and those right after it are not applied again, since the \
-    topic may have dropped later changes of their keys from other partitions; if each key stays in one \
+    topic may have dropped later changes of their keys; if each key stays in one \
     partition, say key_partition = 'fixed', or else make the table again from a new snapshot";
 const LONGEST_SILENCE: Duration = Duration::from_secs(30);
 const TURN: Duration = Duration::from_millis(100);
@@ -41,25 +46,11 @@ pub struct Past {
 }
 
 /// What a reading's scan has found.
-#[derive(Clone, Copy, Default)]
+#[derive(Default)]
 pub struct Scanned {
     pub floor_millis: u64,
-    /// Whether a key may have moved since the floor.
-    pub may_have_moved: bool,
-}
-
-impl Scanned {
-    /// The value of its [`TopicNote::Floor`].
-    pub fn note(self) -> u64 {
-        2 * self.floor_millis + u64::from(self.may_have_moved) + 1
-    }
-
-    fn from_note(note: u64) -> Option<Self> {
-        note.checked_sub(1).map(|it| Self {
-            floor_millis: it / 2,
-            may_have_moved: it % 2 == 1,
-        })
-    }
+    /// Empty if the source's own versions order the changes.
+    pub last_changes: LastChanges,
 }
 
 impl Past {
@@ -99,38 +90,32 @@ pub fn pasts(saved: &[Progress], topic: u128, readings: Range<u32>) -> BTreeMap<
     pasts
 }
 
-/// The floor of the present reading, unless it has yet to be found.
-pub fn known_floor(access: Access, topic: &Description, saved: &[Progress]) -> Option<Scanned> {
-    let rereads = access.topic.rereads;
-    if rereads == 0 || topic.partitions == 1 || access.topic.spelling.has_fixed_keys {
-        return Some(Scanned::default());
-    }
-    let wanted = TopicNote::Floor(first_generation(rereads));
-    let floors = saved.iter().filter_map(|it| match &it.producer {
-        Producer::TopicNote(id, _, note) if (*id, **note) == (topic.id, wanted) => {
-            Scanned::from_note(it.next_sequence)
-        }
-        _ => None,
-    });
-    floors.min_by_key(|it| it.floor_millis)
-}
-
-/// Finds the floor. `may_go_on` is asked now and then, with the offsets at which the partitions start.
-pub fn find_floor(
+/// Scans what earlier readings have copied, unless this one has caught up with them. `may_go_on` is asked
+/// now and then, with the offsets at which the partitions start. `None` if it says no.
+pub fn scan(
     access: Access,
     topic: &Description,
     saved: &[Progress],
+    (changes, mut transcoder): (&Changes, Option<&mut Transcoder>),
     mut may_go_on: impl FnMut(&BTreeMap<i32, u64>) -> bool,
 ) -> Result<Option<Scanned>> {
+    let (mut scanned, rereads) = (Scanned::default(), u32::from(access.topic.rereads));
+    // `first` becomes the next offset that is expected.
+    let mut unread = pasts(saved, topic.id, 0..rereads);
+    let again = pasts(saved, topic.id, rereads..rereads + 1);
+    if (unread.iter()).all(|(at, past)| again.get(at).is_some_and(|it| it.end >= past.end)) {
+        return Ok(Some(scanned));
+    }
     let readers = Readers::connect(access, &[REPORTS_ENDS])?;
     let held = readers.all_held(&Vec::from_iter(0..topic.partitions))?;
     let starts = BTreeMap::from_iter(held.iter().map(|(at, it)| (*at, it.start)));
-    // `first` becomes the next offset that is expected.
-    let mut unread = pasts(saved, topic.id, 0..access.topic.rereads.into());
     unread.retain(|partition, _| starts.contains_key(partition));
+    let is_compacted = tombstone_life(access) != Duration::MAX;
     let mut reading = readers.start(&unread.keys().map(|it| (*it, starts[it])).collect())?;
     let has_keys = access.topic.spelling.message_key != Some(MessageKey::Other);
     let (mut placement, mut dropped_until) = (Placement::new(starts.len()), 0);
+    // For each form of key, the time until which it was in use.
+    let mut forms = BTreeMap::<u32, u64>::new();
     let mut heard = Instant::now();
     while !unread.is_empty() {
         if !may_go_on(&starts) {
@@ -138,17 +123,31 @@ pub fn find_floor(
         }
         let now = Instant::now();
         while let Some((it, message)) = reading.next(now + TURN)? {
-            use rdkafka::Message;
-            if let Some(past) =
-                (unread.get_mut(&message.partition())).filter(|it| it.first < it.end)
-            {
-                (dropped_until, heard) = (dropped_until.max(past.pass(it)), now);
-                placement.note(
-                    message.key().filter(|_| has_keys),
-                    message.partition(),
-                    it.millis,
-                );
+            let mut fetched = Fetched::new(&message, it, 0);
+            let partition = fetched.partition;
+            let Some(past) = unread.get_mut(&partition).filter(|it| it.first < it.end) else {
+                continue;
+            };
+            // Without compaction, a single missing offset is a transaction's marker.
+            if !is_compacted && past.first >= starts[&partition] && past.first + 1 == it.offset {
+                past.first = it.offset;
             }
+            dropped_until = dropped_until.max(past.pass(it));
+            if let Some(transcoder) = &mut transcoder {
+                fetched.transcode(transcoder, true)?;
+            }
+            let key = fetched.stored_key().filter(|_| has_keys);
+            placement.note(key, partition, it.millis);
+            if let Some(key) = key {
+                let until = forms.entry(changes.form_of_key(key)).or_default();
+                *until = (*until).max(it.millis + 1);
+            }
+            if it.offset < past.end
+                && let Some(key) = changes.replaced_key(fetched.raw())
+            {
+                scanned.last_changes.note(&key, partition, it);
+            }
+            heard = Instant::now();
         }
         let is_read = |at: &i32, it: &mut Past| it.first >= it.end || reading.is_at_end(*at);
         for (partition, past) in Vec::from_iter(unread.extract_if(.., is_read)) {
@@ -162,8 +161,13 @@ pub fn find_floor(
             "the topic does not give its old messages"
         );
     }
-    Ok(Some(Scanned {
-        floor_millis: dropped_until.min(placement.fixed_since_millis()),
-        may_have_moved: dropped_until < placement.fixed_since_millis(),
-    }))
+    let fixed_since = match topic.partitions == 1 || access.topic.spelling.has_fixed_keys {
+        true => 0,
+        false => placement.fixed_since_millis(),
+    };
+    let mut ends = Vec::from_iter(forms.into_values());
+    ends.sort_unstable();
+    let one_form_since = ends.into_iter().nth_back(1).unwrap_or(0);
+    scanned.floor_millis = dropped_until.min(fixed_since.max(one_form_since));
+    Ok(Some(scanned))
 }

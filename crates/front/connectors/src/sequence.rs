@@ -17,7 +17,7 @@ use crate::feed::Fetched;
 use crate::lsn::LsnOrder;
 use crate::message::Message;
 use crate::recent::{Origin, Recent, Succession};
-use crate::reread::{BELOW_THE_FLOOR, Past};
+use crate::reread::{BELOW_THE_FLOOR, Past, Scanned};
 
 pub struct Sequence {
     changes: Changes,
@@ -25,14 +25,14 @@ pub struct Sequence {
     deletions: BTreeMap<i32, Option<Deletion>>,
     order: LsnOrder,
     recent: Option<Recent>,
-    floor: Floor,
+    earlier: Earlier,
     /// The partitions whose last new message was below the floor.
     passing_over: BTreeSet<i32>,
 }
 
 /// The messages that a [second reading](crate::reread) must not apply.
-pub struct Floor {
-    pub millis: u64,
+pub struct Earlier {
+    pub scanned: Scanned,
     /// What the earlier readings have copied.
     pub pasts: BTreeMap<i32, Past>,
 }
@@ -45,20 +45,22 @@ impl Sequence {
         saved: &[Progress],
         highest_lsn: u64,
         recent: Option<Recent>,
-        floor: Floor,
+        earlier: Earlier,
     ) -> Option<Self> {
         Some(Self {
             changes: Changes::new(stream)?,
             deletions: BTreeMap::new(),
             order: LsnOrder::resume(topic.id, saved, highest_lsn),
             recent,
-            floor,
+            earlier,
             passing_over: BTreeSet::new(),
         })
     }
 
-    pub fn begin_fetch(&mut self) {
-        self.recent.iter_mut().for_each(Recent::forget_the_oldest);
+    pub fn begin_fetch(&mut self, now_millis: u64) {
+        if let Some(recent) = &mut self.recent {
+            recent.forget_the_oldest(now_millis);
+        }
     }
 
     pub fn needs_more_history(&self) -> bool {
@@ -73,8 +75,10 @@ impl Sequence {
     /// A new message's record, unless it changes nothing.
     pub fn read(&mut self, place: TopicPlace, fetched: &Fetched) -> Option<Message> {
         let (partition, it) = (fetched.partition, fetched.fingerprint);
-        let is_below = it.millis < self.floor.millis
-            && (self.floor.pasts.get(&partition)).is_some_and(|past| it.offset < past.end);
+        let Earlier { scanned, pasts } = &self.earlier;
+        let is_old = (pasts.get(&partition))
+            .is_some_and(|past| it.offset < past.end && it.millis <= past.latest_millis);
+        let is_below = is_old && it.millis < scanned.floor_millis;
         let mut followed = self.follow(fetched, !is_below);
         if !is_below {
             self.passing_over.remove(&partition);
@@ -85,6 +89,7 @@ impl Sequence {
         }
         let message = match followed.transpose()? {
             Err(why) => Message::bad(place, fetched.millis, why),
+            Ok((change, _)) if is_old && self.has_later(&change, fetched) => return None,
             Ok((mut change, has_moved)) => {
                 let stream = self.changes.stream();
                 let lsn_version = self
@@ -98,6 +103,12 @@ impl Sequence {
             }
         };
         Some(message.made_from(fetched.raw().value.or(fetched.raw().key)))
+    }
+
+    fn has_later(&self, change: &Change, fetched: &Fetched) -> bool {
+        let last = &self.earlier.scanned.last_changes;
+        (self.changes.key_of(&change.values))
+            .is_some_and(|key| last.has_later(&key, fetched.partition, fetched.fingerprint))
     }
 
     /// A message's change, and whether its key has moved.

@@ -26,7 +26,6 @@ use crate::agreement::Fingerprint;
 use crate::history::{History, Source, Verdict, place};
 use crate::holes::{self, Backlog, Watch};
 use crate::message::{Message, RECORD_BITS};
-use crate::reread::{Past, Scanned};
 
 /// Each reading of a topic numbers its messages in its own block of this many generations.
 const GENERATIONS_OF_A_READING: u32 = 1 << 16;
@@ -44,11 +43,9 @@ pub struct Stretch {
     base: u32,
     /// The generations of earlier readings whose numbers have yet to be taken.
     unclosed: BTreeSet<u32>,
-    /// The reading's [floor](crate::reread), if that has yet to be saved.
-    pub new_floor: Option<Scanned>,
     watches: Vec<Watch>,
     /// Earlier readings have copied the offsets before this.
-    copied_before: u64,
+    pub copied_before: u64,
     backlog: Backlog,
     pub history: History,
     /// The values of [`TopicNote::Position`] that were last taken, and that come after all that has
@@ -118,7 +115,6 @@ impl Stretch {
             partition,
             base,
             unclosed: earlier.filter(is_open).collect(),
-            new_floor: None,
             watches: Vec::new(),
             copied_before: 0,
             backlog: Backlog::since(match value(TopicNote::CopiedAt) {
@@ -146,19 +142,8 @@ impl Stretch {
         Ok(stretch)
     }
 
-    /// Has the rejects say so if the topic drops more of what earlier readings have copied.
-    pub fn watch_reading(&mut self, scanned: Scanned, past: Past) {
-        let next = if self.unclosed.is_empty() {
-            self.start()
-        } else {
-            0
-        };
-        self.copied_before = past.end;
-        self.watches.extend(Watch::of_reading(scanned, past, next));
-    }
-
-    /// The same if it has dropped some of a backlog whose wait `is_too_long`. The partition had this `end` at
-    /// the time `at`, or later.
+    /// Has the rejects say so if the topic has dropped some of a backlog whose wait `is_too_long`. The
+    /// partition had this `end` at the time `at`, or later.
     pub fn watch_backlog(
         &mut self,
         at: Duration,
@@ -270,7 +255,6 @@ impl Stretch {
             self.backlog.reach(self.position.offset());
             notes.insert(TopicNote::CopiedAt, self.backlog.copied_at);
         }
-        notes.extend((self.new_floor.take()).map(|it| (TopicNote::Floor(0), it.note())));
         let notes = Vec::from_iter(
             notes
                 .into_iter()

@@ -38,6 +38,8 @@ pub struct Doubts {
 pub struct Identity {
     /// Those columns of the message's key that the table has, with their values.
     pub source_key: Vec<(usize, Value)>,
+    /// False if it is also sound when it finds no row.
+    pub needs_row: bool,
     pub otherwise: &'static str,
 }
 
@@ -62,8 +64,10 @@ impl Doubts {
         let held = |at: &usize| row?.get(columns.binary_search(at).ok()?);
         if let Some(Identity {
             source_key,
+            needs_row,
             otherwise,
         }) = &self.identity
+            && (*needs_row || row.is_some())
             && (row.is_none() || source_key.iter().any(|(at, it)| held(at) != Some(it)))
         {
             return Some((*otherwise).into());

@@ -106,7 +106,10 @@ impl<'a> Event<'a> {
         table: &Table,
         format: Option<ChangeFormat>,
     ) -> Result<Self, String> {
-        let json = |name| row.get(name).map_or("", |it| it.get());
+        let json = |name: &str| {
+            let folded = || Some(row.iter().find(|it| it.0.eq_ignore_ascii_case(name))?.1);
+            row.get(name).or_else(folded).map_or("", |it| it.get())
+        };
         let is_marked = [FLATTENED_DELETION, FLATTENED_OP].map(|it| json(it).starts_with('"'));
         let writer = match format {
             Some(ChangeFormat::Plain) => Writer::Plain,

@@ -5,13 +5,14 @@
 
 use std::borrow::Cow;
 
+use skewproof_http::decode_objects;
 use skewproof_query::{Column, MessageKey, Row, Type, Value};
 
 use super::doubts::Identity;
 use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
 use super::paths::by_columns;
 use super::values::{Reader, Writer, is_json, text};
-use super::{Changes, Values};
+use super::{Changes, Raw, Values, to_json};
 
 const IGNORED_KEY: &str = "expected the table's key in the value, since message_key is 'other'";
 const UNCLEAR_QUOTES: &str = "the key may be a JSON string, or a text in quotes; say message_key = \
@@ -26,6 +27,8 @@ const MAY_CHANGE_KEY: &str = "this may be an update of the table's key, which is
 const MADE_UP_KEY: &str = "the deletion's key is not in the message's key, and may be made up; unless \
     the event is a repeat, give this table the source's primary key, or say replica_identity = 'full' \
     and give the source table REPLICA IDENTITY FULL";
+const WIDER_KEY: &str = "the message's key has more columns than this table's, and the row here differs \
+    in them, so it stays; give this table the source's primary key";
 
 /// A message's key, out of any envelope.
 enum Key<'a> {
@@ -143,20 +146,13 @@ impl Changes {
             }
             _ => return Ok(None),
         };
-        let (written, reader) = (
-            self.key_schemas.fields(schema)?,
-            self.key_reader(event.writer),
-        );
-        let source_key = Vec::from_iter(fields.iter().filter_map(|(name, json)| {
-            let at = position(&table.columns, name)?;
-            let json = reader.read(at, json.get(), written.get(name).copied());
-            Some((at, typed(&table.columns[at], &json.ok()?)?))
-        }));
+        let source_key = self.source_key(&fields, schema, event.writer)?;
         if event.op == Op::Delete && source_key.len() < fields.len().max(1) {
             return Err(MADE_UP_KEY.into());
         }
         Ok(Some(Identity {
             source_key,
+            needs_row: true,
             otherwise,
         }))
     }
@@ -180,7 +176,81 @@ impl Changes {
     pub fn key_of(&self, values: &Values) -> Option<Row> {
         let table = self.table();
         let part = |&at: &usize| typed(&table.columns[at], values[at].as_ref()?);
-        table.key.iter().map(part).collect()
+        let parsed: Option<Row> = table.key.iter().map(part).collect();
+        parsed.or_else(|| self.decoded_key(values))
+    }
+
+    /// The key as the decoder reads it. That knows more spellings than SQL does, such as `7e0` for a BIGINT.
+    fn decoded_key(&self, values: &Values) -> Option<Row> {
+        let (table, mut deletion) = (self.table(), vec![None; values.len()]);
+        for &at in table.key.iter().chain(&table.version) {
+            deletion[at] = match self.stream.lsn_version() == Some(at) {
+                true => Some("0".into()),
+                false => Some(values[at].clone()?),
+            };
+        }
+        deletion[table.deleted_column()] = Some("true".into());
+        let json = to_json(&deletion, &self.stream);
+        let (batch, faults) = decode_objects(&self.stream, &[json.as_bytes()]).ok()?;
+        let part = |&at: &usize| Value::from_array(batch.column(at), 0);
+        faults
+            .is_empty()
+            .then(|| table.key.iter().map(part).collect())
+    }
+
+    /// The key whose earlier changes a message makes obsolete. A bad message counts, since other options
+    /// may have let it be applied. One that must be compared with its row needs the earlier changes.
+    pub fn replaced_key(&self, raw: Raw) -> Option<Row> {
+        if self.table().version != self.stream.lsn_version() {
+            return None;
+        }
+        if let Ok(Some(change)) = self.read_after(raw, &mut None) {
+            let stands_alone = change.doubts.nulls.is_empty() && change.doubts.identity.is_none();
+            return self.key_of(&change.values).filter(|_| stands_alone);
+        }
+        let mut values = vec![None; self.stream.columns.len()];
+        (self.fill_from_key(&mut values, raw.key?, self.key_reader(Writer::Either))).ok()?;
+        self.key_of(&values)
+    }
+
+    /// A checksum of what a key's bytes hold besides its values: its schema, or that schema's number.
+    /// Compaction takes two forms of one key for two keys.
+    pub fn form_of_key(&self, key: &[u8]) -> u32 {
+        crc32fast::hash(match key {
+            [0, _, _, _, _, _, ..] => &key[..5],
+            _ => (self.open(key).ok().and_then(|it| it.1)).map_or(&[], str::as_bytes),
+        })
+    }
+
+    /// Which row a deletion means, if its message's key has columns that the table's key lacks.
+    pub(super) fn wider_identity(&self, key: &[u8]) -> Option<Identity> {
+        let (Key::Object(fields), schema) = self.open(key).ok().filter(|_| !self.ignores_keys())?
+        else {
+            return None;
+        };
+        let mut source_key = self.source_key(&fields, schema, Writer::Either).ok()?;
+        source_key.retain(|(at, _)| !self.table().is_needed_to_delete(*at));
+        (!source_key.is_empty()).then_some(Identity {
+            source_key,
+            needs_row: false,
+            otherwise: WIDER_KEY,
+        })
+    }
+
+    /// Those fields of a message's key that the table has, by column.
+    fn source_key(
+        &self,
+        fields: &Object,
+        schema: Option<&str>,
+        writer: Writer,
+    ) -> Result<Vec<(usize, Value)>, String> {
+        let (written, reader) = (self.key_schemas.fields(schema)?, self.key_reader(writer));
+        let columns = &self.table().columns;
+        Ok(Vec::from_iter(fields.iter().filter_map(|(name, json)| {
+            let at = position(columns, name)?;
+            let json = reader.read(at, json.get(), written.get(name).copied());
+            Some((at, typed(&columns[at], &json.ok()?)?))
+        })))
     }
 
     fn ignores_keys(&self) -> bool {

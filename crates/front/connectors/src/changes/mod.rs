@@ -152,7 +152,11 @@ impl Changes {
         if let Some(key) = key {
             self.fill_from_key(&mut values, key, self.key_reader(Writer::Either))?;
         }
-        self.finish(values, true, Doubts::default())
+        let doubts = Doubts {
+            identity: key.and_then(|it| self.wider_identity(it)),
+            ..Doubts::default()
+        };
+        self.finish(values, true, doubts)
     }
 
     fn read<'a>(
@@ -194,6 +198,9 @@ impl Changes {
                 self.fill_from_key(&mut values, key, reader)?;
             }
             doubts.identity = self.compare_keys(event, &values, key)?;
+            if is_deletion && doubts.identity.is_none() {
+                doubts.identity = self.wider_identity(key);
+            }
         }
         if updates_key || matches!(event.op, Op::Update | Op::Put) {
             doubts.nulls = self.unclear_nulls(event, &fields);
@@ -306,10 +313,14 @@ impl Changes {
 impl Change<'_> {
     /// One flat object of the table's columns.
     pub fn to_json(&self, stream: &Stream) -> String {
-        let fields = (stream.columns.iter().zip(&self.values)).filter_map(|(column, value)| {
-            let name = serde_json::Value::from(&*column.name);
-            Some(format!("{name}:{}", value.as_ref()?))
-        });
-        format!("{{{}}}", Vec::from_iter(fields).join(","))
+        to_json(&self.values, stream)
     }
+}
+
+fn to_json(values: &Values, stream: &Stream) -> String {
+    let fields = (stream.columns.iter().zip(values)).filter_map(|(column, value)| {
+        let name = serde_json::Value::from(&*column.name);
+        Some(format!("{name}:{}", value.as_ref()?))
+    });
+    format!("{{{}}}", Vec::from_iter(fields).join(","))
 }
