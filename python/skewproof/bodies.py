@@ -54,40 +54,67 @@ def batches(records: Any) -> list[Batch]:
         return Batch(lines).split(1 + sum(map(len, lines)) // BODY_BYTES)
     import pyarrow
 
-    if is_pandas:
-        # An index is data only if it has a name.
-        named = [name for name in records.index.names if name is not None and name not in records.columns]
-        table = pyarrow.Table.from_pandas(records.reset_index(named) if named else records, preserve_index=False)
-    else:
-        table = pyarrow.table(records)
+    table = from_pandas(records) if is_pandas else pyarrow.table(records)
     # A slice of views or of a dictionary would be written with all the texts of the whole.
     for at, field in enumerate(table.schema):
         plain = field.type.value_type if pyarrow.types.is_dictionary(field.type) else field.type
         plain = pyarrow.large_string() if str(plain) == "string_view" else plain
         if plain != field.type:
             table = table.set_column(at, field.name, table[at].cast(plain))
-    return Batch(table).split(1 + table.nbytes // BODY_BYTES)
+    # Each is copied, since a table may share its memory with arrays that the caller fills again.
+    parts = Batch(table).split(1 + table.nbytes // BODY_BYTES)
+    return [Batch(pyarrow.ipc.open_stream(part.encode()[0]).read_all()) for part in parts]
 
 
-def line(record: Mapping[str, Any]) -> bytes:
+def from_pandas(frame: Any) -> Any:
+    """A table with the frame's values. pyarrow alone would change those that do not fit the type that it infers."""
+    import pyarrow
+
+    # An index is data only if it has a name.
+    named = [name for name in frame.index.names if name is not None and name not in frame.columns]
+    frame = frame.reset_index(named) if named else frame.copy(deep=False)
+    for name, column in list(frame.items()):
+        if column.dtype.name.startswith("period"):
+            raise TypeError(f"column {name} holds periods; convert them with to_timestamp()")
+        kinds = set(map(type, column.dropna())) if column.dtype == object else set()
+        if any(issubclass(kind, Mapping | list | tuple) for kind in kinds):
+            frame[name] = column.map(document, na_action="ignore")
+        elif datetime.date in kinds and len(kinds) > 1:
+            raise TypeError(f"column {name} mixes dates with other values; give them all one type")
+    return pyarrow.Table.from_pandas(frame, preserve_index=False)
+
+
+def line(record: object) -> bytes:
+    if not isinstance(record, Mapping):
+        raise TypeError(f"expected a dictionary as a record, found a {type(record).__name__}")
     try:
         return ENCODER.encode(record).encode()
     except ValueError:
-        return ENCODER.encode(with_quoted_nans(record)).encode()
+        # Outside a document, quoted digits fill a column of numbers or of text.
+        return document({key: str(it) if isinstance(it, decimal.Decimal) else it for key, it in record.items()}).encode()
 
 
-def with_quoted_nans(value: Any) -> Any:
+def document(value: Any) -> str:
+    """JSON in which a Decimal is a number, and NaN and the infinities are strings."""
+    if hasattr(value, "tolist") and getattr(value, "dtype", None) is not None and value.dtype.kind not in "mM":
+        value = value.tolist()
     if isinstance(value, Mapping):
-        return {key: with_quoted_nans(item) for key, item in value.items()}
+        names = (ENCODER.encode(key if isinstance(key, str) else json.dumps(key)) for key in value)
+        return "{" + ",".join(f"{name}:{document(item)}" for name, item in zip(names, value.values(), strict=True)) + "}"
     if isinstance(value, list | tuple):
-        return [with_quoted_nans(item) for item in value]
-    return json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value
+        return "[" + ",".join(map(document, value)) + "]"
+    if isinstance(value, decimal.Decimal):
+        return str(value) if value.is_finite() else f'"{value}"'
+    return ENCODER.encode(json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value)
 
 
 def as_json(value: Any) -> Any:
     if isinstance(value, datetime.date):
-        return value.isoformat()
-    if isinstance(value, decimal.Decimal | uuid.UUID):
+        text = value.isoformat()
+        return None if text == "NaT" else text
+    if isinstance(value, decimal.Decimal):
+        raise ValueError("the encoder cannot write a Decimal as a number")
+    if isinstance(value, uuid.UUID):
         return str(value)
     if isinstance(value, Mapping):
         return dict(value)

@@ -10,6 +10,8 @@ from urllib.parse import urlsplit
 
 # A gateway answers a request that waits within 60 s, and writes to a subscriber every 15 s.
 ANSWER_SECONDS = 70
+# However little patience is left, a gateway gets this long.
+LEAST_ANSWER_SECONDS = 10
 CONNECT_SECONDS = 3
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 2.0
@@ -68,8 +70,11 @@ class Gateways:
         """Returns the answer 200. If there is a `body` it is posted, and the answer's own is read too."""
         began, pause = time.monotonic(), FIRST_PAUSE_SECONDS
         while True:
+            is_sent = False
             try:
-                answer = self._attempt(path, body, media_type)
+                connection = self._connect()
+                is_sent = True
+                answer = self._attempt(connection, path, body, media_type, self._answer_seconds(began))
                 said = b"" if body is None and answer.status == 200 else answer.read()
             except ssl.SSLCertVerificationError:
                 raise
@@ -84,7 +89,7 @@ class Gateways:
             if status == 429:
                 pause = max(pause, 1)
             else:
-                self.unanswered += 1
+                self.unanswered += is_sent
                 self.close()
             if self._patience is not None and time.monotonic() + pause > began + self._patience:
                 raise Unavailable(why)
@@ -92,7 +97,14 @@ class Gateways:
             time.sleep(pause)
             pause = min(2 * pause, LONGEST_PAUSE_SECONDS)
 
-    def _attempt(self, path: str, body: bytes | None, media_type: str) -> http.client.HTTPResponse:
+    def _answer_seconds(self, began: float) -> float:
+        """The gateways share what is left of the patience."""
+        if self._patience is None:
+            return ANSWER_SECONDS
+        share = (began + self._patience - time.monotonic()) / len(self._urls)
+        return min(max(share, LEAST_ANSWER_SECONDS), ANSWER_SECONDS)
+
+    def _connect(self) -> http.client.HTTPConnection:
         url = self._urls[0]
         if not (self._connection and self._connection.sock):
             self._connection = (
@@ -103,7 +115,16 @@ class Gateways:
                 else http.client.HTTPConnection(url.netloc, timeout=CONNECT_SECONDS)
             )
             self._connection.connect()
-            self._connection.sock.settimeout(ANSWER_SECONDS)
+        return self._connection
+
+    def _attempt(
+        self, connection: http.client.HTTPConnection, path: str, body: bytes | None, media_type: str, seconds: float
+    ) -> http.client.HTTPResponse:
+        socket = connection.sock
+        socket.settimeout(seconds)
         method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": media_type})
-        self._connection.request(method, url.path.rstrip("/") + path, body, self._headers | headers)
-        return self._connection.getresponse()
+        connection.request(method, self._urls[0].path.rstrip("/") + path, body, self._headers | headers)
+        answer = connection.getresponse()
+        if body is None:
+            socket.settimeout(ANSWER_SECONDS)
+        return answer

@@ -11,13 +11,11 @@ import os
 import threading
 import uuid
 import weakref
+from collections.abc import Iterator
 from urllib.parse import quote, urlencode
 
 from skewproof.bodies import Batch, Records, batches
 from skewproof.gateways import Gateways, Rejected
-
-# A column that was dropped or renamed can cause these, for records that an earlier attempt has saved.
-MISSING_COLUMN = ("expected a column of ", "expected a field that is a column of ", "found NULL or no value")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -53,10 +51,22 @@ class Producer:
         After `Rejected`, those before `sequence` are saved, and the others are dropped unless they are `pending`.
         After any other error, do not send them again: they are pending, and `flush` or the next `send` goes on with them.
         """
-        new = batches(records)
-        with self._turn:
-            self._pending.extend(new)
-            return self._flush(visible)
+        is_queued = False
+        try:
+            if isinstance(records, Iterator) and not hasattr(records, "__arrow_c_stream__"):
+                source, records = records, []
+                records.extend(source)
+            new = batches(records)
+            with self._turn:
+                self._pending += new
+                is_queued = True
+                return self._flush(visible)
+        except BaseException:
+            # An interrupt must leave them pending. A record that cannot be encoded fails again here, and leaves none.
+            if not is_queued:
+                with self._turn:
+                    self._pending += batches(records)
+            raise
 
     def flush(self, *, visible: bool = False) -> Saved:
         """Sends the records that are pending."""
@@ -84,11 +94,10 @@ class Producer:
                 duplicates += self._post(batch, visible and len(self._pending) == 1)
             except Rejected as error:
                 if error.status == 413 and len(batch) > 1:
-                    self._pending.extendleft(reversed(self._pending.popleft().split(2)))
+                    self._pending = collections.deque(batch.split(2) + list(self._pending)[1:])
                     continue
-                # A bad value keeps every attempt from being saved. A token or a column may have been there for an earlier one.
-                is_bad = error.status == 413 or (error.row and not any(it in str(error) for it in MISSING_COLUMN))
-                if is_bad or self._unused_from <= self.sequence:
+                # An unanswered attempt may have met other columns or another token, and have been saved.
+                if self._unused_from <= self.sequence:
                     self._pending.clear()
                 if error.row:
                     row = error.row + self.sequence - first

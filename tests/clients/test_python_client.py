@@ -3,6 +3,7 @@
 import math
 import multiprocessing
 import signal
+import socket
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from datetime import UTC, datetime
@@ -13,6 +14,7 @@ import pyarrow as pa
 import pytest
 
 import skewproof
+from skewproof.bodies import batches
 from skewproof.gateways import Gateways
 from support.harness import PATIENCE, Cluster
 
@@ -139,3 +141,59 @@ def test_a_subscriber_and_a_producer_outlive_each_gateway(tmp_path):
         expected = [(True, [{"count": 0}], []), (False, [{"count": 1}], [{"count": 0}]), (True, [{"count": 2}], [])]
         assert [(it.is_snapshot, it.added, it.removed) for it in seen] == expected
         assert first.version < second.version < seen[2].version
+
+
+def test_an_interrupt_while_encoding_leaves_the_records_pending() -> None:
+    interrupts = [KeyboardInterrupt()]
+
+    class Interrupted(datetime):
+        def isoformat(self, *_):
+            if interrupts:
+                raise interrupts.pop()
+            return "2027-01-08"
+
+    producer = skewproof.Client("http://unused").producer("s")
+    with pytest.raises(KeyboardInterrupt):
+        producer.send(iter([{"at": AT}, {"at": Interrupted(2027, 1, 8)}, {"at": AT}]))
+    assert producer.pending == 3
+
+
+def test_a_batch_does_not_share_the_callers_frame() -> None:
+    numbers = pd.Series([1, 2]).to_numpy(copy=True)
+    [batch] = batches(pd.DataFrame({"n": numbers}, copy=False))
+    numbers[:] = 0
+    assert batch.rows.to_pydict() == {"n": [1, 2]}
+
+
+def test_documents_keep_their_own_keys_and_numbers() -> None:
+    [batch] = batches(pd.DataFrame({"v": [{"a": Decimal("1.5")}, {"b": [1]}, {}, None]}))
+    assert batch.rows.to_pydict() == {"v": ['{"a":1.5}', '{"b":[1]}', "{}", None]}
+    assert batches([{"v": {"a": Decimal("1.5")}, "at": pd.NaT}])[0].rows == [b'{"v":{"a":1.5},"at":null}']
+
+
+@pytest.mark.parametrize(
+    "records", [[[{"k": 1}]], pd.DataFrame({"v": [AT.date(), AT]}), pd.DataFrame({"v": pd.period_range("2027-01-08", periods=1)})]
+)
+def test_what_would_be_sent_as_something_else_is_refused(records) -> None:
+    with pytest.raises(TypeError):
+        batches(records)
+
+
+def test_numbers_of_an_unanswered_attempt_are_not_used_again(monkeypatch) -> None:
+    def reject_the_retry(gateways, *_):
+        gateways.unanswered += 1
+        raise skewproof.Rejected(400, "row 1: expected an integer", 1, "level")
+
+    monkeypatch.setattr(Gateways, "request", reject_the_retry)
+    producer = skewproof.Client("http://unused").producer("s")
+    with pytest.raises(skewproof.Rejected):
+        producer.send([{"level": "high"}])
+    assert producer.pending == 1
+
+
+def test_a_silent_gateway_does_not_outlast_the_patience(monkeypatch) -> None:
+    monkeypatch.setattr("skewproof.gateways.ANSWER_SECONDS", 10 * PATIENCE)
+    monkeypatch.setattr("skewproof.gateways.LEAST_ANSWER_SECONDS", 0.1)
+    with ThreadPoolExecutor() as pool, socket.create_server(("127.0.0.1", 0)) as silent:
+        producer = skewproof.Client(f"http://127.0.0.1:{silent.getsockname()[1]}", patience=0.1).producer("s")
+        assert isinstance(pool.submit(producer.send, [{"k": 1}]).exception(PATIENCE), skewproof.Unavailable)
