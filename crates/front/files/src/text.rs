@@ -24,6 +24,11 @@ struct Scanner {
     is_escaped: bool,
     /// In CSV, whether a quote would now be a part of its field.
     is_in_bare_field: bool,
+    /// In CSV, whether the last byte was a separator.
+    is_after_separator: bool,
+    /// Whether a space follows each separator of the header, once it has had one.
+    is_spaced: Option<bool>,
+    is_past_header: bool,
     depth: usize,
     /// Whether the records are the elements of an array, which has not ended.
     is_in_array: bool,
@@ -32,12 +37,22 @@ struct Scanner {
 impl Scanner {
     /// Whether a record ends with this byte.
     fn ends_record(&mut self, syntax: Syntax, byte: u8) -> bool {
+        if std::mem::take(&mut self.is_after_separator) {
+            if !self.is_past_header {
+                self.is_spaced = Some(byte == b' ' && self.is_spaced != Some(false));
+            }
+            if byte == b' ' && self.is_spaced == Some(true) {
+                return false;
+            }
+        }
         match (syntax, byte) {
             (Syntax::Lines, _) => return byte == b'\n',
             (Syntax::Csv(_), b'"') => self.is_quoted ^= !self.is_in_bare_field,
             (Syntax::Csv(delimiter), _) if !self.is_quoted => {
                 let ends_line = matches!(byte, b'\r' | b'\n');
                 self.is_in_bare_field = !ends_line && byte != delimiter;
+                self.is_after_separator = byte == delimiter && byte != b' ';
+                self.is_past_header |= ends_line && self.is_spaced.is_some();
                 return ends_line;
             }
             (Syntax::Csv(_), _) => {}

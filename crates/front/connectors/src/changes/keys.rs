@@ -6,13 +6,14 @@
 use std::borrow::Cow;
 
 use skewproof_http::decode_objects;
-use skewproof_query::{Column, MessageKey, Row, Type, Value};
+use skewproof_query::{Column, MessageKey, Row, TopicEncoding, Type, Value};
 
 use super::doubts::Identity;
 use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
 use super::paths::by_columns;
 use super::values::{Reader, Writer, is_json, text};
 use super::{Changes, Raw, Values, to_json};
+use crate::registered::KEY_ENVELOPE;
 
 const IGNORED_KEY: &str = "expected the table's key in the value, since message_key is 'other'";
 const UNCLEAR_QUOTES: &str = "the key may be a JSON string, or a text in quotes; say message_key = \
@@ -43,7 +44,18 @@ impl Changes {
     /// The key, and its schema if it has one.
     fn open<'a>(&self, key: &'a [u8]) -> Result<(Key<'a>, Option<&'a str>), String> {
         let is_text = self.topic().spelling.message_key == Some(MessageKey::Text);
-        let Some(fields) = object(without_prefix(key)).filter(|_| !is_text) else {
+        let is_transcoded =
+            self.topic().encoding != TopicEncoding::Json && key.starts_with(KEY_ENVELOPE);
+        let Some(fields) = object(without_prefix(key)).filter(|_| !is_text || is_transcoded) else {
+            // A registry's prefix before a bare value. No schema has the number 0.
+            if let [0, a, b, c, d, json @ ..] = key
+                && let Ok(json) = str::from_utf8(json)
+                && is_json(json)
+                && [*a, *b, *c, *d] != [0; 4]
+                && self.topic().encoding == TopicEncoding::Json
+            {
+                return Ok((Key::Json(json), None));
+            }
             let bare = str::from_utf8(key).map_err(|_| "expected a key that is JSON or a text")?;
             return Ok((Key::Bare(bare), None));
         };

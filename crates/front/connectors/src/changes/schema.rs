@@ -49,6 +49,13 @@ impl Schemas {
         let row = schema.fields.iter().rfind(is_row).filter(|_| is_event);
         let mut fields =
             Fields::from([(schema.field.clone().unwrap_or_default(), schema.written())]);
+        // A stream's paths start at the event, and a table's at the row.
+        for part in schema.fields.iter().filter(|_| row.is_some()) {
+            part.add_fields(
+                &format!("{}.", part.field.as_deref().unwrap_or_default()),
+                &mut fields,
+            );
+        }
         row.unwrap_or(&schema).add_fields("", &mut fields);
         let fields = Rc::new(fields);
         self.0.replace(Some((json.to_owned(), fields.clone())));

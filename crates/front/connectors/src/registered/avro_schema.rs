@@ -46,7 +46,12 @@ struct Parser {
 impl Schema {
     pub fn parse(sources: &Sources) -> Result<Self, String> {
         let (mut parser, mut root) = (Parser::default(), 0);
-        for text in sources.references.values().chain([&sources.text]) {
+        for text in sources
+            .references
+            .iter()
+            .map(|it| &it.1)
+            .chain([&sources.text])
+        {
             let json = serde_json::from_str(text).ok();
             root = json
                 .and_then(|it| parser.parse(&it, ""))

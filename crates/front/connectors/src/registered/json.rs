@@ -21,6 +21,10 @@ pub fn float(out: &mut Vec<u8>, value: impl Into<f64> + Serialize + Copy) {
         f64::INFINITY => plain(out, "Infinity"),
         f64::NEG_INFINITY => plain(out, "-Infinity"),
         double if double.is_nan() => plain(out, "NaN"),
+        // The shortest digits of a large whole number are those of another one.
+        double if double.fract() == 0.0 && double.abs() < u64::MAX as f64 => {
+            write!(out, "{double:.1}").expect("memory can be written")
+        }
         _ => plain(out, value),
     }
 }

@@ -7,6 +7,7 @@
 mod avro;
 mod avro_schema;
 mod json;
+mod known_files;
 mod protobuf;
 mod registry;
 
@@ -25,6 +26,8 @@ const NEW_SCHEMA_WAIT: Duration = Duration::from_secs(3);
 /// A topic of other bytes would otherwise have that wait at every message.
 const BETWEEN_WAITS: Duration = Duration::from_secs(60);
 const MOST_SCHEMAS: usize = 4096;
+/// How a transcoded key starts. The envelope says that a text's quotes are JSON's.
+pub const KEY_ENVELOPE: &[u8] = br#"{"schema":null,"payload":"#;
 
 enum Schema {
     Avro(avro_schema::Schema),
@@ -92,15 +95,16 @@ impl Transcoder {
 
     /// A key's JSON, unless another serializer wrote it.
     pub fn key(&mut self, bytes: &[u8]) -> Result<Option<Vec<u8>>> {
-        // The envelope says that a text's quotes are JSON's.
-        let wrap = |json: Vec<u8>| [b"{\"schema\":null,\"payload\":", &json[..], b"}"].concat();
+        let wrap = |json: Vec<u8>| [KEY_ENVELOPE, &json[..], b"}"].concat();
         Ok(self.value(bytes)?.ok().map(wrap))
     }
 
     fn fetch(&mut self, id: u32) -> Result<()> {
         self.awaited = Some(id);
         let mut sources = self.runtime.block_on(self.registry.sources(id))?;
-        if sources.is_none() && self.waited.is_none_or(|it| it.elapsed() > BETWEEN_WAITS) {
+        // No schema has the number 0, with which a binary key starts.
+        if id != 0 && sources.is_none() && self.waited.is_none_or(|it| it.elapsed() > BETWEEN_WAITS)
+        {
             std::thread::sleep(NEW_SCHEMA_WAIT);
             sources = self.runtime.block_on(self.registry.sources(id))?;
             self.waited = sources.is_none().then(Instant::now);

@@ -17,47 +17,11 @@ use protox::file::{File, FileResolver, GoogleFileResolver};
 
 use super::avro::zigzag;
 use super::json;
+use super::known_files::KNOWN_FILES;
 use super::registry::Sources;
 use crate::message::MAX_MESSAGE_BYTES;
 
 const MAIN: &str = "registered-schema.proto";
-/// Serializers do not register these files, since Confluent's registry knows them. Each has its package.
-const KNOWN_FILES: [(&str, &str, &str); 7] = [
-    (
-        "confluent/meta.proto",
-        "confluent",
-        "import 'google/protobuf/descriptor.proto';
-         message Meta { string doc = 1; map<string, string> params = 2; repeated string tags = 3; }
-         extend google.protobuf.FileOptions { Meta file_meta = 1088; }
-         extend google.protobuf.MessageOptions { Meta message_meta = 1088; }
-         extend google.protobuf.FieldOptions { Meta field_meta = 1088; }
-         extend google.protobuf.EnumOptions { Meta enum_meta = 1088; }
-         extend google.protobuf.EnumValueOptions { Meta enum_value_meta = 1088; }",
-    ),
-    ("confluent/type/decimal.proto", "confluent.type", DECIMAL),
-    ("confluent/types/decimal.proto", "confluent.type", DECIMAL),
-    (
-        "google/type/date.proto",
-        "google.type",
-        "message Date { int32 year = 1; int32 month = 2; int32 day = 3; }",
-    ),
-    (
-        "google/type/latlng.proto",
-        "google.type",
-        "message LatLng { double latitude = 1; double longitude = 2; }",
-    ),
-    (
-        "google/type/money.proto",
-        "google.type",
-        "message Money { string currency_code = 1; int64 units = 2; int32 nanos = 3; }",
-    ),
-    (
-        "google/type/timeofday.proto",
-        "google.type",
-        "message TimeOfDay { int32 hours = 1; int32 minutes = 2; int32 seconds = 3; int32 nanos = 4; }",
-    ),
-];
-const DECIMAL: &str = "message Decimal { bytes value = 1; uint32 precision = 2; int32 scale = 3; }";
 
 pub struct Schema(FileDescriptor);
 
@@ -88,8 +52,13 @@ impl FileResolver for Files {
 
 impl Schema {
     pub fn compile(mut sources: Sources) -> Result<Self, String> {
-        sources.references.insert(MAIN.into(), sources.text);
-        let mut compiler = protox::Compiler::with_file_resolver(Files(sources.references));
+        // Kafka Connect's converter uses Confluent's options without importing them.
+        if sources.text.contains("(confluent.") && !sources.text.contains("confluent/meta.proto") {
+            sources.text += "\nimport 'confluent/meta.proto';";
+        }
+        sources.references.push((MAIN.into(), sources.text));
+        let files = Files(sources.references.into_iter().collect());
+        let mut compiler = protox::Compiler::with_file_resolver(files);
         compiler
             .open_file(MAIN)
             .map_err(|error| error.to_string())?;
@@ -164,6 +133,8 @@ fn known_type(name: &str, message: &DynamicMessage, out: &mut Vec<u8>) -> Option
             json::decimal(out, field(1)?.as_bytes()?, field(3)?.as_i32()?.into())
         }
         "google.protobuf.BytesValue" => json::bytes(out, field(1)?.as_bytes()?),
+        "google.protobuf.DoubleValue" => json::float(out, field(1)?.as_f64()?),
+        "google.protobuf.FloatValue" => json::float(out, field(1)?.as_f32()?),
         // An `Any` can hold another without end, so it keeps its bytes.
         _ if name.starts_with("google.protobuf.")
             && (name.ends_with("Value")

@@ -2,7 +2,6 @@
 //!
 //! The operator's credentials go only to the registry that the operator has named with them.
 
-use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
@@ -30,7 +29,8 @@ pub struct RegistrySettings {
 pub struct Sources {
     pub kind: String,
     pub text: String,
-    pub references: BTreeMap<String, String>,
+    /// They are in Confluent's order: depth first, and the first version of each name counts.
+    pub references: Vec<(String, String)>,
 }
 
 pub struct Registry {
@@ -131,7 +131,8 @@ impl Registry {
         let Some(main) = self.get(&["schemas", "ids", &id.to_string()]).await? else {
             return Ok(None);
         };
-        let (mut wanted, mut references) = (main.references.unwrap_or_default(), BTreeMap::new());
+        let (mut wanted, mut references) = (main.references.unwrap_or_default(), Vec::new());
+        wanted.reverse();
         while let Some(Reference {
             name,
             subject,
@@ -142,13 +143,13 @@ impl Registry {
                 references.len() < MAX_REFERENCES,
                 "it has too many references"
             );
-            if let std::collections::btree_map::Entry::Vacant(entry) = references.entry(name) {
+            if references.iter().all(|(known, _)| *known != name) {
                 let found = self
                     .get(&["subjects", &subject, "versions", &version.to_string()])
                     .await?;
                 let found = found.with_context(|| format!("it lacks the subject {subject}"))?;
-                wanted.extend(found.references.unwrap_or_default());
-                entry.insert(found.schema);
+                wanted.extend(found.references.unwrap_or_default().into_iter().rev());
+                references.push((name, found.schema));
             }
         }
         Ok(Some(Sources {

@@ -32,6 +32,14 @@ pub fn convert(array: ArrayRef, column: &Column, stream: &Stream) -> Result<Arra
         _ => false,
     };
     if is_read_as_text {
+        // Arrow's formatter trusts a decimal's precision, which the sender chose.
+        if found.is_decimal()
+            && let Some((digits, scale)) = numbers(&array)
+        {
+            let written = |digits| format!("{digits}e{}", -i32::from(scale));
+            let texts = Vec::from_iter(digits.iter().map(|it| it.map(written)));
+            return parse_column(stream, column, texts.iter().map(Option::as_deref));
+        }
         let texts = cast(&array, &DataType::Utf8).map_err(Rejection::invalid)?;
         return parse_column(stream, column, texts.as_string::<i32>().iter());
     }

@@ -31,6 +31,7 @@ pub fn decode(
 ) -> Result<Vec<ArrayRef>, Rejection> {
     skip_blank_lines(&mut rest, delimiter);
     let header = take_header(&mut rest, target, delimiter)?;
+    let is_spaced = header.iter().any(|it| it.is_spaced);
     let mut table = BatchBuilder::new(target.stream);
     loop {
         // With one column, an empty line is a NULL.
@@ -40,7 +41,10 @@ pub fn decode(
         if rest.is_empty() {
             return table.finish();
         }
-        let separators = rest.iter().take_while(|it| **it == delimiter).count();
+        let is_separator = |&at: &usize| {
+            rest[at] == delimiter || (is_spaced && rest[..=at].ends_with(&[delimiter, b' ']))
+        };
+        let separators = (0..rest.len()).take_while(is_separator).count();
         let is_empty = separators > 0 && matches!(rest.get(separators), None | Some(b'\r' | b'\n'));
         if is_empty && empty_rows.is_none() {
             return Err(Rejection::invalid(EMPTY_ROW).at_row(table.rows()));

@@ -9,6 +9,7 @@ use arrow::compute::{cast, is_null, nullif, take};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
+use arrow::util::display::{ArrayFormatter, FormatOptions};
 use skewproof_query::{Column, Type};
 
 use crate::Rejection;
@@ -45,6 +46,7 @@ fn pick(
     if let DataType::Dictionary(_, values) = array.data_type() {
         array = cast(&array, values)?;
     }
+    refuse_variant(array.data_type())?;
     columns.extend(name.columns.iter().map(|at| (*at, array.clone())));
     if name.inner.all().is_empty() {
         return Ok(());
@@ -69,6 +71,27 @@ fn pick(
         return Err(ArrowError::SchemaError(why));
     }
     Ok(())
+}
+
+/// Parquet's VARIANT is read as a struct of its layout, which is not the document that it holds.
+fn refuse_variant(ty: &DataType) -> Result<(), ArrowError> {
+    let DataType::Struct(fields) = ty else {
+        return Ok(());
+    };
+    let has_bytes = |name| {
+        fields.find(name).is_some_and(|(_, it)| {
+            matches!(
+                it.data_type(),
+                DataType::Binary | DataType::LargeBinary | DataType::BinaryView
+            )
+        })
+    };
+    match has_bytes("metadata") && (has_bytes("value") || fields.find("typed_value").is_some()) {
+        true => Err(ArrowError::SchemaError(
+            "a VARIANT; send JSON as a string".into(),
+        )),
+        false => Ok(()),
+    }
 }
 
 /// For each of `names`, the entry that has that key in each row.
@@ -148,7 +171,21 @@ impl EncoderFactory for EveryValue {
         array: &'a dyn Array,
         _: &'a EncoderOptions,
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
+        refuse_variant(array.data_type())?;
         let texts = match array.data_type() {
+            // Parquet's reader has dropped its months.
+            DataType::Interval(_) => {
+                return Err(ArrowError::SchemaError(
+                    "an interval; send it as a string".into(),
+                ));
+            }
+            // Arrow would write its error in place of a time that is beyond the calendar.
+            ty if ty.is_temporal() => {
+                let formatter = ArrayFormatter::try_new(array, &FormatOptions::new())?;
+                (0..array.len())
+                    .try_for_each(|row| formatter.value(row).try_to_string().map(drop))?;
+                return Ok(None);
+            }
             DataType::Dictionary(_, values) => documents(&cast(array, values)?)?,
             ty if ty.is_floating() => cast(array, &DataType::Utf8)?,
             _ => return Ok(None),
