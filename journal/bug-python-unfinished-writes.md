@@ -1,0 +1,13 @@
+# The Python client lost unfinished writes
+
+Found by an independent tester (a model).
+
+**How it showed.** An interrupt during encoding left nothing pending. Pending records changed with the caller's frame. A list as a record, or a rejected retry, made later records be discarded as repeats. A paused gateway outlasted the patience.
+
+**Cause.** Records became pending only after encoding, and were not copied. The client assumed that a bad value had been bad for every attempt, and always waited 70 s for an answer.
+
+**Fix.** `send` queues its records before it passes an interrupt on, batches own their bytes, and a record must be a mapping. Records stay pending after any attempt that was sent and not answered. The patience bounds each attempt, down to 10 s.
+
+**Test.** `test_python_client.py` has a test for each. The tester's five scripts failed before and pass now.
+
+**Cost.** One more copy of each table.
