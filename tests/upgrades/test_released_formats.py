@@ -3,10 +3,10 @@
 import psycopg
 import pytest
 
-from support import stored_topics, stored_work
-from support.fixtures import FIXTURES, unpacked
+from support import stored_frozen, stored_topics, stored_work
+from support.fixtures import unpacked
 
-NAMES = sorted(path.name.removesuffix(".tar.xz") for path in FIXTURES.iterdir() if "doubles" not in path.name)
+NAMES = [f"{number}-{kind}" for number in (25, 26) for kind in ("kafka", "long", "short")]
 NEW_VIEW = "SELECT note, count(*) AS n, max(owner) AS owner FROM notes LEFT JOIN jobs USING (job) GROUP BY note"
 
 
@@ -15,9 +15,12 @@ def test_it_opens_whole_and_carries_on(name, tmp_path):
     with unpacked(name, tmp_path) as stored:
         facts, kafka = stored.facts, stored.kafka
         printed = stored.upgrade()
-        assert "Upgraded" in printed
-        could_hold_input = printed.partition("--hold-input-gib")[2].split()
-        assert "loads" in could_hold_input and "suspended" not in could_hold_input
+        if name.startswith("25-"):
+            assert "Upgraded" in printed
+            could_hold_input = printed.partition("--hold-input-gib")[2].split()
+            assert "loads" in could_hold_input and "suspended" not in could_hold_input
+        else:
+            assert "needs no upgrade" in printed
         with stored.cluster as cluster:
             assert stored_work.version(cluster) >= facts.version
             stored_work.check(cluster, facts.rounds)
@@ -44,3 +47,14 @@ def test_it_opens_whole_and_carries_on(name, tmp_path):
             cluster.crash()
             assert "needs no upgrade" in stored.upgrade()
             stored_work.check(cluster.start(), rounds, more)
+
+
+def test_frozen_rows_open_whole_and_carry_on(tmp_path):
+    with unpacked("26-frozen", tmp_path) as stored, stored.cluster as cluster:
+        rounds = stored.facts.rounds
+        stored_frozen.check(cluster, rounds)
+        before = stored_work.version(cluster)
+        stored_frozen.send(cluster, rounds)
+        stored_work.await_checkpoint(cluster, after=before)
+        cluster.crash()
+        stored_frozen.check(cluster.start(), rounds + 1)

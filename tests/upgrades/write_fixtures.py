@@ -7,6 +7,7 @@
 | short | embedded | a folder | Nothing is trimmed, and the control log has no snapshot. It was stopped. |
 | long | embedded | S3 | The input and the control log are trimmed. It was killed just after it had taken input. |
 | kafka | Kafka | a folder | As for `long`, and it reads topics. |
+| frozen | embedded | a folder | It has only the view and the table of `stored_frozen.py`, whose rows are frozen. |
 | doubles | embedded | a folder | It has only the views of `stored_doubles.py`, and their input is trimmed. |
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 """
@@ -16,21 +17,21 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from support import stored_doubles, stored_topics, stored_work
+from support import stored_doubles, stored_frozen, stored_topics, stored_work
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack
 from support.harness import Cluster, Kafka, eventually
 
-KINDS = ["short", "long", "kafka", "doubles", "wide-doubles"]
+KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
-READS_TO_TRIM = 6500
+ENTRIES_TO_TRIM = 6500
 
 
 def lengthen_control_log(cluster: Cluster) -> None:
-    """Each read logs a marker."""
+    """Each definition logs an entry."""
     with cluster.connect() as connection:
-        for _ in range(READS_TO_TRIM):
-            connection.execute("SELECT current_version()")
+        for n in range(ENTRIES_TO_TRIM):
+            connection.execute(f"CREATE OR REPLACE VIEW filler AS SELECT {n} AS n")
 
 
 def fill(cluster: Cluster, kafka: Kafka | None, is_long: bool) -> Facts:
@@ -62,6 +63,10 @@ def fill(cluster: Cluster, kafka: Kafka | None, is_long: bool) -> Facts:
 
 
 def write(kind: str, directory: Path) -> Facts:
+    if kind == "frozen":
+        with Cluster(directory / "cluster", *FLAGS, "--memory-limit-mib", 8, workers=2) as cluster:
+            rounds = stored_frozen.fill(cluster)
+            return Facts(rounds=rounds, version=stored_work.version(cluster), is_trimmed=True, pings=[])
     if kind == "doubles":
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill(cluster)
