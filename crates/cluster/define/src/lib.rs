@@ -3,6 +3,7 @@
 //! Only a gateway runs this, once for each statement, and it logs the results. So the compiler, the
 //! limits and the rules of sharing may all change without touching what is stored. This crate does no I/O.
 
+mod difference;
 mod heirs;
 mod kept;
 mod sharing;
@@ -38,6 +39,8 @@ pub fn try_as(
     sql: &str,
 ) -> Result<(Catalog, Definition, Defined), SqlError> {
     let (mut next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
+    difference::check_rejects(catalog, &next)?;
+    defined.altered = difference::altered(catalog, &next);
     let heirs = defined
         .replacement
         .and_then(|_| heirs::choose(state, &mut next));
@@ -46,8 +49,12 @@ pub fn try_as(
     if let Some(author) = author.owner {
         owners.check(author, (catalog, &next), (&change, &defined))?;
         check_owned_name(&defined)?;
+        difference::check_users_names(catalog, &next)?;
     }
+    let kept_owners = difference::replaced_plain_views(catalog, &next)
+        .filter_map(|(old, new)| Some((new, Some(owners.of(old)?.clone()))));
     let mut owners = owners.edits(author.owner, (catalog, &next), &change);
+    owners.extend(kept_owners.filter(|_| author.owner.is_none()));
     if let Some((name, views)) = &defined.given {
         let owner = author.users.map_or(Ok(None), |find| find(name))?;
         if views.is_empty() && owner.is_some() {

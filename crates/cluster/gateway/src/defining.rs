@@ -1,6 +1,5 @@
 //! Runs a CREATE, ALTER or DROP: compiles it, has the result logged, and waits for its views.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_control::{Checked, ControlState, Owner, Premise, ViewId, timing};
@@ -34,16 +33,16 @@ impl Client {
     }
 
     /// The same for a user who may change only its own views. `None` stands for an administrator.
-    /// A statement that a transaction has held `may_drop` only what has these ids.
+    /// A statement that a transaction has held may drop or alter only its `targets`.
     pub async fn define_as(
         &self,
         author: Option<Owner>,
         sql: &str,
-        may_drop: Option<&BTreeSet<u64>>,
+        targets: Option<&transaction::Targets>,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
         let defined = self
-            .log_statement(author.as_ref(), sql, may_drop, submission)
+            .log_statement(author.as_ref(), sql, targets, submission)
             .await?;
         if let Some(id) = defined.replacement {
             let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
@@ -122,7 +121,7 @@ impl Client {
         &self,
         author: Option<&Owner>,
         sql: &str,
-        may_drop: Option<&BTreeSet<u64>>,
+        targets: Option<&transaction::Targets>,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
         let (mut is_stream_checked, mut checked, mut deadline) = (false, Checked::default(), None);
@@ -132,8 +131,8 @@ impl Client {
             self.fresh_state().await?;
             let attempt = |state: &ControlState| {
                 let (mut definition, defined) = compile(state, self.author(author), sql)?;
-                if let Some(ids) = may_drop {
-                    transaction::check_dropped(&state.catalog, &defined, ids)?;
+                if let Some(targets) = targets {
+                    transaction::check_targets(&state.catalog, &defined, targets)?;
                 }
                 if let Some((stream, start)) = defined.stream.as_ref().zip(start.clone()) {
                     definition.change.set_start(&stream.name, start);

@@ -21,9 +21,11 @@ fn dropped() -> Refusal {
 
 /// Records that have been handed to the log, and must not be acknowledged before [`Client::settle`].
 pub struct Submitted {
-    stream: u64,
+    pub(crate) stream: u64,
     count: u64,
-    saving: Saving,
+    pub(crate) saving: Saving,
+    /// Whether their stream is known to have existed after they came.
+    is_confirmed: bool,
 }
 
 /// What is known of the deletions among some records.
@@ -72,28 +74,54 @@ impl Client {
     /// The same for several requests of one producer for one stream. They enter the stream in this
     /// order, and in one version.
     pub async fn save_together(&self, requests: Vec<Records>) -> Result<Receipt, Refusal> {
-        self.admit(requests, Deletions::OfAnyKeys).await
-    }
-
-    pub(crate) async fn admit(
-        &self,
-        requests: Vec<Records>,
-        deletions: Deletions,
-    ) -> Result<Receipt, Refusal> {
-        let submitted = self.submit_together(requests, deletions).await?;
+        let submitted = (self.submit_together(requests, Deletions::OfAnyKeys, false)).await?;
         self.settle(vec![submitted]).await.swap_remove(0)
     }
 
     /// The first half of [`Self::save`], which does not wait for the log.
     pub async fn submit(&self, records: Records) -> Result<Submitted, Refusal> {
-        self.submit_together(vec![records], Deletions::OfAnyKeys)
+        self.submit_together(vec![records], Deletions::OfAnyKeys, false)
             .await
     }
 
-    async fn submit_together(
+    /// Refuses at once records that would now be refused anyway, so that overload costs no marker.
+    pub fn check_room(&self, stream: &Stream, records: &Records) -> Result<(), Refusal> {
+        let (state, batch) = (self.0.control.state(), &records.batch);
+        halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
+        let why = self.refusal(&state, stream, [batch].into_iter(), Deletions::OfAnyKeys);
+        (why.map(Refusal::Overloaded).map_or(Ok(()), Err))
+            .inspect_err(|refusal| self.count_records(batch.num_rows() as u64, Some(refusal)))
+    }
+
+    /// Waits, for `count` records that have come, until this gateway knows every definition that has been
+    /// committed. Records that name their stream and columns must not be appended before that: the names
+    /// may have passed to others, and nothing takes back an append.
+    pub async fn confirm_names(&self, count: u64) -> Result<(), Refusal> {
+        let state = self.state_after_marker(&self.0.confirmations).await;
+        (state.map(drop).map_err(|it| Refusal::Unknown(it.message)))
+            .inspect_err(|refusal| self.count_records(count, Some(refusal)))
+    }
+
+    /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
+    /// are sent `in_turn` to a table where the last record wins do not overtake each other.
+    pub async fn submit_confirmed(
+        &self,
+        records: Records,
+        in_turn: bool,
+    ) -> Result<Submitted, Refusal> {
+        let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, in_turn);
+        Ok(Submitted {
+            is_confirmed: true,
+            ..submitted.await?
+        })
+    }
+
+    /// Every record passes here, so the log gets none that its readers could not take for its stream's.
+    pub(crate) async fn submit_together(
         &self,
         requests: Vec<Records>,
         deletions: Deletions,
+        in_turn: bool,
     ) -> Result<Submitted, Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
@@ -104,6 +132,11 @@ impl Client {
         let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
+        if !requests.iter().all(|it| known.fits(it.batch.schema_ref())) {
+            let why = format!("the records do not fit the columns of \"{}\"", known.name);
+            return Err(Refusal::Unknown(why));
+        }
+        let in_turn = in_turn && known.table.as_ref().is_some_and(|it| it.is_ordered());
         crate::sinks::outbox::check_writer(&state, known, &first.producer)?;
         let partitions = match state.input_partitions() {
             Some(count) => count,
@@ -118,12 +151,13 @@ impl Client {
         );
         let saving = match refusal {
             Some(why) => Err(Refusal::Overloaded(why)),
-            None => self.0.appender.submit(partition, requests),
+            None => self.0.appender.submit(partition, requests, in_turn),
         };
         Ok(Submitted {
             stream,
             count,
             saving: saving.inspect_err(|refusal| self.count_records(count, Some(refusal)))?,
+            is_confirmed: false,
         })
     }
 
@@ -139,9 +173,13 @@ impl Client {
             stream,
             count,
             saving,
+            is_confirmed,
         } in submitted
         {
             let confirm = async {
+                if is_confirmed {
+                    return Ok(());
+                }
                 marker.as_mut().await;
                 match marker.as_mut().output_mut().expect("it has been awaited") {
                     Ok(state) if state.catalog.streams().any(|it| it.id == stream) => Ok(()),
@@ -188,21 +226,6 @@ impl Client {
         // Pages matter most under overload, and each sink waits for one record before it sends the next.
         let is_exempt = || crate::sinks::outbox::is_outbox(state, stream);
         why.or_else(|| self.overload(state).filter(|_| !is_exempt()))
-    }
-
-    /// Checks, after records have been saved under `known`, that its name and its columns' names have not
-    /// passed to others. This gateway may have been behind, and the records meant for those.
-    pub fn confirm_names(&self, known: &Arc<Stream>) -> Result<(), Refusal> {
-        let (catalog, name) = (self.catalog(), &known.name);
-        let reused = match catalog.stream(name) {
-            Some(now) if now.id != known.id => Some(name.clone()),
-            Some(now) if !Arc::ptr_eq(now, known) => {
-                now.name_reused_since(&known.schema()).map(String::from)
-            }
-            _ => None,
-        };
-        let why = |name| format!("the records were saved under the earlier meaning of \"{name}\"");
-        reused.map_or(Ok(()), |name| Err(Refusal::Unknown(why(name))))
     }
 
     /// The number of input partitions. A new cluster has none until a coordinator has led it.

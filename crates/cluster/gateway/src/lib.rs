@@ -85,7 +85,7 @@ pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
 pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
-pub use crate::transaction::{Changes, Draft, OwnRecord, OwnRows, Savepoint, Writer};
+pub use crate::transaction::{Changes, Draft, OwnRecord, OwnRows, Savepoint, Unfinished, Writer};
 
 const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";
 const MAX_WAITING: usize = 4096;
@@ -111,6 +111,7 @@ struct Shared {
     markers: MarkerQueue,
     /// The same for saved records, whose markers are spaced out because they never stop coming.
     confirmations: MarkerQueue,
+    abandoned: transaction::Abandoned,
     /// The newest version that this gateway knows, and when it learnt of it.
     newest: Mutex<(Version, Instant)>,
     /// The same for the newest version that every worker has received.
@@ -211,6 +212,7 @@ impl Client {
             subscribers,
             topic_check: OnceLock::new(),
             find_owner: OnceLock::new(),
+            abandoned: transaction::Abandoned::default(),
         };
         let client = Self(Arc::new(shared));
         let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();

@@ -37,7 +37,7 @@ pub fn project_under(
     mut supervise: impl FnMut(usize, &mut dyn FnMut()),
 ) -> Result<(), Malformed> {
     let batch_rows = MIN_BATCH_ROWS.max(BATCH_ROWS_A_CELL * cells);
-    let (mut projectors, mut read) = (Vec::new(), Vec::new());
+    let (mut projectors, mut read, mut tables) = (Vec::new(), Vec::new(), Vec::new());
     for (index, program) in programs.iter().map(AsRef::as_ref).enumerate() {
         for input in program.view().inputs() {
             let stream = input.stream.id;
@@ -48,6 +48,8 @@ pub fn project_under(
                 projectors.push((index, input.stream, projector));
                 let columns = program.columns_read_from(input).into_iter();
                 read.extend(columns.map(|column| (stream, input.stream.slot(column))));
+                // `Stream::conform` may find a table's columns in any slot.
+                tables.extend(program.view().table().map(|_| stream));
             }
         }
     }
@@ -63,7 +65,8 @@ pub fn project_under(
             );
         }
     };
-    let is_read = |stream, column| read.binary_search(&(stream, column)).is_ok();
+    let is_read =
+        |stream, column| read.binary_search(&(stream, column)).is_ok() || tables.contains(&stream);
     for entry in entries {
         entry.decode_with_positions(is_read, |stream, position, batch| {
             for (index, own, projector) in projectors.iter_mut().filter(|it| it.1.id == stream) {

@@ -389,10 +389,12 @@ fn number(
     requests
 }
 
+/// A row has a value for each slot that the stream was created with. Later ones are NULL.
 fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
-    let columns = stream.columns.iter().enumerate();
-    let arrays =
-        columns.map(|(index, column)| to_array(column.ty, rows.iter().map(|row| &row[index])));
+    let arrays = stream.columns.iter().enumerate().map(|(index, column)| {
+        let value = |row: &Row| row.get(stream.slot(index)).cloned().unwrap_or_default();
+        to_array(column.ty, rows.iter().map(value))
+    });
     let arrays = arrays.collect::<Result<_, _>>()?;
     Ok(RecordBatch::try_new(stream.schema(), arrays)?)
 }

@@ -69,6 +69,7 @@ struct StreamDecoder {
 
 /// The information in a request's URL and headers. Errors in it are reported only after the body
 /// has been read.
+#[derive(Clone)]
 struct Head {
     stream: String,
     user: Option<Arc<User>>,
@@ -184,7 +185,17 @@ impl Ingest {
             .await;
         self.check_token(&head)?;
         let bytes = body.as_ref().map(|body| &body.bytes);
-        let (stream, records) = self.resolve(&head, bytes).await?;
+        let (mut stream, mut records) = self.resolve(&head, bytes).await?;
+        let is_real = head.parameters.as_ref().is_ok_and(|it| !it.dry_run);
+        if let count @ 1.. = records.batch.num_rows() as u64 {
+            if is_real {
+                self.client.check_room(&stream, &records)?;
+            }
+            self.client.confirm_names(count).await?;
+            if self.is_outdated(&stream) {
+                (stream, records) = Box::pin(self.resolve(&head, bytes)).await?;
+            }
+        }
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
 
         let count = records.batch.num_rows() as u64;
@@ -195,9 +206,9 @@ impl Ingest {
             duplicates: wait.map(|_| 0),
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
-        if count > 0 && head.parameters.as_ref().is_ok_and(|it| !it.dry_run) {
-            let receipt = self.client.save(records).await?;
-            self.client.confirm_names(&stream)?;
+        if count > 0 && is_real {
+            let submitted = self.client.submit_confirmed(records, false).await?;
+            let receipt = self.client.settle(vec![submitted]).await.swap_remove(0)?;
             // A request that only waits must not use up the room for other requests' bodies.
             drop(body);
             if let Some(wait) = wait {
@@ -205,6 +216,11 @@ impl Ingest {
             }
         }
         Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
+    }
+
+    /// Whether a stream has been altered, renamed or dropped since it was found.
+    fn is_outdated(&self, stream: &Arc<Stream>) -> bool {
+        self.client.catalog().stream(&stream.name) != Some(stream)
     }
 
     fn user_name<'a>(&'a self, head: &'a Head) -> &'a Arc<str> {
@@ -222,8 +238,8 @@ impl Ingest {
     /// Finds a request's stream, and what the request amounts to for that stream.
     ///
     /// This gateway's catalog may be old. It is relied on only for records that fit a stream of
-    /// exactly that name, since saving them confirms the stream, and harms nothing if it has been
-    /// dropped. Every other answer waits for a catalog that is newer than the request. So does a request
+    /// exactly that name, since the caller confirms the names before it saves them, and asks again if they
+    /// have changed. Every other answer waits for a catalog that is newer than the request. So does a request
     /// in which a field may be passed over, since that field's column may just have been added.
     async fn resolve(
         &self,

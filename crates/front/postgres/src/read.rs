@@ -6,7 +6,7 @@ use std::time::SystemTime;
 
 use futures::future::OptionFuture;
 use skewproof_execute::Held;
-use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot};
+use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot, Unfinished};
 use skewproof_query::plan::{Environment, Query, Source};
 use skewproof_query::{Column, Row, SqlError, Type};
 use skewproof_serve::{has_threshold, is_export, is_light};
@@ -41,6 +41,8 @@ pub(crate) struct Reading {
     started: SystemTime,
     /// Present if the transaction has changed anything.
     own_writes: Option<OwnWrites>,
+    /// The session's interrupted commits. No version is chosen before they have ended.
+    unfinished: Option<Unfinished>,
 }
 
 impl Reading {
@@ -52,6 +54,7 @@ impl Reading {
             held: false,
             started: SystemTime::now(),
             own_writes: None,
+            unfinished: None,
         }
     }
 
@@ -74,18 +77,34 @@ impl Reading {
     pub fn seeing(self, own_writes: &OwnWrites) -> Self {
         Self {
             own_writes: (!own_writes.changes.is_empty()).then(|| own_writes.clone()),
+            unfinished: own_writes.changes.unfinished(),
             ..self
         }
     }
 
     pub async fn snapshot(&self) -> Result<&Snapshot, SqlError> {
         self.snapshot
-            .get_or_try_init(|| self.client.snapshot())
+            .get_or_try_init(|| async {
+                self.until_commits_ended().await?;
+                self.client.snapshot().await
+            })
             .await
     }
 
     async fn marker(&self) -> Result<&Marker, SqlError> {
-        self.marker.get_or_try_init(|| self.client.marker()).await
+        self.marker
+            .get_or_try_init(|| async {
+                self.until_commits_ended().await?;
+                self.client.marker().await
+            })
+            .await
+    }
+
+    async fn until_commits_ended(&self) -> Result<(), SqlError> {
+        match &self.unfinished {
+            Some(commits) => Box::pin(commits.until_ended(&self.client)).await,
+            None => Ok(()),
+        }
     }
 
     /// Whether `error` says only that a version is gone, and the statement could have any later one.

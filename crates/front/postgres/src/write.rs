@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_gateway::{Changes, Writer};
+use skewproof_gateway::{Changes, Draft, Writer};
 use skewproof_input::batch_bytes;
 use skewproof_query::plan::{Query, Source};
 use skewproof_query::{Column, Row, SqlError, Stream, Type};
@@ -47,30 +47,64 @@ impl CopyIn {
     }
 }
 
-/// Runs an INSERT, UPDATE, DELETE or TRUNCATE.
+/// Runs an INSERT, UPDATE, DELETE or TRUNCATE. It starts again, with another `reading`, if its table is
+/// altered while it reads.
 pub(crate) async fn run(
     statement: &ast::Statement,
     changes: &Changes,
-    reading: Reading,
+    reading: impl Fn() -> Reading,
     settings: &Settings,
     engine: &Engine,
 ) -> Result<Outcome, SqlError> {
-    let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
-    let write = Arc::new(Write::new(draft.catalog(), statement)?);
-    let mut writer = changes.writer(&draft, &write.stream)?;
-    let Some(query) = &write.query else {
-        let (_, batch) = (settings.zone()).bind(|| insert_rows(draft.catalog(), statement))?;
-        let (count, batches) = (batch.num_rows(), [batch]);
-        writer.add(&batches)?;
-        return outcome(statement, &write, &batches, count);
-    };
+    let mut starts_left = TRIES;
+    loop {
+        let reading = reading();
+        let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
+        let write = Arc::new(Write::new(draft.catalog(), statement)?);
+        let mut writer = changes.writer(&draft, &write.stream)?;
+        let Some(query) = &write.query else {
+            let (_, batch) = (settings.zone()).bind(|| insert_rows(draft.catalog(), statement))?;
+            let (count, batches) = (batch.num_rows(), [batch]);
+            writer.add(&batches)?;
+            return outcome(statement, &write, &batches, count);
+        };
+        let made = make(
+            (&write, query),
+            (&draft, &mut writer),
+            &reading,
+            settings,
+            engine,
+        )
+        .await;
+        starts_left -= 1;
+        match writer.check_unaltered().await {
+            Err(_) if starts_left > 0 => continue,
+            checked => checked?,
+        }
+        let made = made?;
+        match statement {
+            ast::Statement::Insert(_) => writer.add(&made.batches)?,
+            _ => writer.overwrite(&made.batches)?,
+        }
+        return outcome(statement, &write, &made.batches, made.count);
+    }
+}
+
+/// Reads the rows of a statement's query, and makes its records.
+async fn make(
+    (write, query): (&Arc<Write>, &ast::Query),
+    (draft, writer): (&Draft, &mut Writer),
+    reading: &Reading,
+    settings: &Settings,
+    engine: &Engine,
+) -> Result<Made, SqlError> {
     let mut tries_left = TRIES;
-    let made = loop {
+    let mut made = loop {
         let note = |plan: &Query| {
             for source in plan.sources() {
                 match source {
-                    Source::View(rows) => writer.note_read(&draft, &rows.view),
-                    Source::Aggregation(it) => writer.note_read(&draft, &it.rows.view),
+                    Source::View(rows) => writer.note_read(draft, &rows.view),
+                    Source::Aggregation(it) => writer.note_read(draft, &it.rows.view),
                     Source::Table(_) => {}
                 }
             }
@@ -82,7 +116,7 @@ pub(crate) async fn run(
         let found = reading.select_noting(query, settings, engine, flows, note);
         let found = found.await?;
         let may_retry = found.flow.is_some() && tries_left > 1;
-        match convert(found, &write, &writer, settings, engine).await {
+        match convert(found, write, writer, settings, engine).await {
             Err(error) if error.code == VERSION_LOST && may_retry => tries_left -= 1,
             made => break made?,
         }
@@ -95,18 +129,14 @@ pub(crate) async fn run(
             error = writer.evicted() => return Err(error),
             keys = reading.select(&query, settings, engine) => keys?,
         };
-        let (write, new_keys) = (write.clone(), made.new_keys);
+        let (write, new_keys) = (write.clone(), std::mem::take(&mut made.new_keys));
         let check = async move {
             let keys = keys;
             write.check_keys(&new_keys, &keys.rows)
         };
         engine.apart(check).await?;
     }
-    match statement {
-        ast::Statement::Insert(_) => writer.add(&made.batches)?,
-        _ => writer.overwrite(&made.batches)?,
-    }
-    outcome(statement, &write, &made.batches, made.count)
+    Ok(made)
 }
 
 fn outcome(

@@ -9,10 +9,10 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, new_null_array};
-use arrow::datatypes::{Field, Schema};
+use arrow::datatypes::{DataType, Field, Fields, Schema};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Stream};
+use crate::{Column, DELETED, Stream};
 
 /// The key under which an Arrow field names its slot. The `input` crate reads it.
 const SLOT: &str = "slot";
@@ -103,11 +103,7 @@ impl Stream {
 
     /// A name in `schema`, an earlier one of this stream's, that has since passed to another column.
     pub fn name_reused_since<'a>(&self, schema: &'a Schema) -> Option<&'a str> {
-        let fields = schema.fields().iter().enumerate();
-        let mut slots = fields.map(|(at, field)| {
-            let slot = field.metadata().get(SLOT).and_then(|it| it.parse().ok());
-            (field.name().as_str(), slot.unwrap_or(at))
-        });
+        let mut slots = slots_of(schema).map(|(slot, field)| (field.name().as_str(), slot));
         let (name, _) = slots.find(|&(name, slot)| {
             self.column_in(slot)
                 .is_none_or(|at| self.columns[at].name != name)
@@ -116,21 +112,61 @@ impl Stream {
         Some(name)
     }
 
+    /// Whether records of `schema` can be read as this stream's: each column has the type of its slot,
+    /// and a table's `_deleted` is in its place. Every schema that the stream has had fits it.
+    pub fn fits(&self, schema: &Schema) -> bool {
+        let column = |at: usize, slot: usize| {
+            let unmoved = (at < self.columns.len() && self.slot(at) == slot).then_some(at);
+            let dropped = || self.past.dropped.iter().find(|it| it.0 == slot);
+            match unmoved.or_else(|| self.column_in(slot)) {
+                Some(at) => Some(&self.columns[at]),
+                None => dropped().map(|it| &it.1),
+            }
+        };
+        let has_flag = |own| slots_of(schema).any(|(slot, it)| slot == own && it.name() == DELETED);
+        self.deleted_slot().is_none_or(has_flag)
+            && slots_of(schema).enumerate().all(|(at, (slot, field))| {
+                column(at, slot).is_some_and(|it| it.ty.arrow() == *field.data_type())
+            })
+    }
+
+    fn deleted_slot(&self) -> Option<usize> {
+        (self.table.as_ref()).map(|table| self.slot(table.deleted_column()))
+    }
+
+    /// Whether an entry with these columns has a table's `_deleted` in another slot. Logs of stored format
+    /// 26 may hold such entries, which were made for a table with the same columns in other slots.
+    fn is_misplaced(&self, fields: &Fields) -> bool {
+        let is_elsewhere = |own| fields.find(DELETED).is_some_and(|(slot, _)| slot != own);
+        self.deleted_slot().is_some_and(is_elsewhere)
+    }
+
     /// Gives this stream's columns to `records`, which were read from an entry and have a column for each
-    /// slot. One without a name stands for a slot that the entry leaves out.
+    /// slot. One with neither a name nor a type stands for a slot that the entry leaves out.
     pub fn conform(&self, records: &RecordBatch) -> RecordBatch {
         let fields = records.schema_ref().fields();
-        let is_there = |slot: usize| fields.get(slot).is_some_and(|it| !it.name().is_empty());
+        let is_absent = |it: &Field| it.name().is_empty() && *it.data_type() == DataType::Null;
+        let is_there = |slot: usize| fields.get(slot).is_some_and(|it| !is_absent(it));
+        let is_misplaced = self.is_misplaced(fields);
         if self.past.slots.is_empty()
+            && !is_misplaced
             && fields.len() == self.columns.len()
             && (0..fields.len()).all(is_there)
         {
             return records.clone();
         }
+        let place = |at: usize, column: &Column| {
+            let own = Some(self.slot(at)).filter(|slot| is_there(*slot));
+            if !is_misplaced {
+                return own;
+            }
+            let named = fields.find(&column.name).map(|(slot, _)| slot);
+            (named.or(own)).filter(|slot| *fields[*slot].data_type() == column.ty.arrow())
+        };
         let columns = self.columns.iter().enumerate();
-        let columns = columns.map(|(at, column)| match self.slot(at) {
-            slot if is_there(slot) => (fields[slot].clone(), records.column(slot).clone()),
-            _ => (
+        let columns = columns.map(|(at, column)| match place(at, column) {
+            Some(slot) => (fields[slot].clone(), records.column(slot).clone()),
+            None => (
                 Arc::new(column.field().with_nullable(true)),
                 new_null_array(&column.ty.arrow(), records.num_rows()),
             ),
@@ -139,4 +175,12 @@ impl Stream {
         RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)
             .expect("a stream has a column, and each array has its own field")
     }
+}
+
+/// The fields of a stream's schema, each after its slot.
+fn slots_of(schema: &Schema) -> impl Iterator<Item = (usize, &Field)> {
+    schema.fields().iter().enumerate().map(|(at, field)| {
+        let slot = field.metadata().get(SLOT).and_then(|it| it.parse().ok());
+        (slot.unwrap_or(at), field.as_ref())
+    })
 }

@@ -13,10 +13,11 @@ use futures::future::join_all;
 use skewproof_hash::Seed;
 use skewproof_log::{Log, MAX_ENTRY_BYTES, Partition, Topic};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
+use tokio::sync::{Mutex, OwnedSemaphorePermit, Semaphore, mpsc, oneshot};
 use tokio::time::{Instant, sleep_until};
 
 use crate::entry::{Request, pack_requests};
+use crate::saving::{Answer, Doubt, Saving, stopped};
 use crate::{
     MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, RequestId, Stamp, partition_of, pieces,
 };
@@ -84,16 +85,17 @@ struct Waiting {
 
 /// What is kept of a request until it is answered.
 struct Ticket {
-    answer: oneshot::Sender<Outcome>,
+    answer: oneshot::Sender<Answer>,
     room: OwnedSemaphorePermit,
     /// Filled in once it has a place in an entry.
     request: RequestId,
+    is_in_turn: bool,
 }
 
 impl Ticket {
-    fn answer(self, outcome: Outcome) {
+    fn answer(self, outcome: Outcome, doubt: Option<Doubt>) {
         // The producer may have hung up.
-        let _ = self.answer.send(outcome);
+        let _ = self.answer.send((outcome, doubt));
     }
 }
 
@@ -144,11 +146,17 @@ impl Appender {
     /// Saves some requests in one entry of a partition, so that they keep their order. A producer's
     /// records for a stream must always go to the same partition.
     pub async fn save_in(&self, partition: u32, records: Vec<Records>) -> Result<Receipt, Refusal> {
-        self.submit(partition, records)?.outcome().await
+        self.submit(partition, records, false)?.outcome().await
     }
 
-    /// The same, without waiting for the outcome.
-    pub fn submit(&self, partition: u32, records: Vec<Records>) -> Result<Saving, Refusal> {
+    /// The same, without waiting for the outcome. A request that `is_in_turn` is appended only once the
+    /// partition's earlier such requests are saved or have failed, or else behind them in one entry.
+    pub fn submit(
+        &self,
+        partition: u32,
+        records: Vec<Records>,
+        is_in_turn: bool,
+    ) -> Result<Saving, Refusal> {
         let records = Vec::from_iter(records.into_iter().map(Request::from));
         let bytes = records.iter().map(|it| it.bytes).sum::<usize>();
         let largest = records.iter().map(|it| it.bytes).max().unwrap_or(0);
@@ -177,25 +185,12 @@ impl Appender {
                 answer,
                 room,
                 request: RequestId::default(),
+                is_in_turn,
             },
         };
         queue.send(waiting).map_err(|_| stopped())?;
         Ok(Saving(outcome))
     }
-}
-
-/// Records that are on their way to the log.
-pub struct Saving(oneshot::Receiver<Outcome>);
-
-impl Saving {
-    /// Returns once they are durable.
-    pub async fn outcome(self) -> Result<Receipt, Refusal> {
-        self.0.await.map_err(|_| stopped())?
-    }
-}
-
-fn stopped() -> Refusal {
-    Refusal::Unknown("the gateway is stopping".into())
 }
 
 fn behind() -> Refusal {
@@ -219,8 +214,13 @@ async fn write_partition(
             Some(((records, tickets), (queue, due)))
         },
     );
-    let (log, stamp) = (&log, &stamp);
+    // Entries ask for the turn in the order in which they were gathered, and the lock is fair.
+    let (log, stamp, turn) = (&log, &stamp, &Mutex::new(()));
     let write = |(records, tickets): (Vec<Request>, Vec<Ticket>)| async move {
+        let _turn = match tickets.iter().any(|it| it.is_in_turn) {
+            true => Some(tokio::task::unconstrained(turn.lock()).await),
+            false => None,
+        };
         let stamp = stamp();
         let outcome = append(log.as_ref(), partition, records, stamp).await;
         for ticket in tickets {
@@ -228,11 +228,17 @@ async fn write_partition(
                 entry: stamp.id,
                 ..ticket.request
             };
-            ticket.answer(outcome.clone().map(|offset| Receipt {
+            let doubt = outcome.is_err().then_some(Doubt {
+                partition: partition.index,
+                stream: request.stream,
+                stamp,
+            });
+            let receipt = outcome.clone().map(|offset| Receipt {
                 partition: partition.index,
                 offset,
                 request,
-            }));
+            });
+            ticket.answer(receipt, doubt);
         }
     };
     entries.for_each_concurrent(MAX_APPENDS, write).await;
@@ -263,7 +269,7 @@ async fn gather(
         let now = Instant::now();
         while let Some(mut waiting) = next {
             if now - waiting.since > MAX_WAIT {
-                waiting.ticket.answer(Err(behind()));
+                waiting.ticket.answer(Err(behind()), None);
             } else {
                 bytes += waiting.ticket.room.num_permits();
                 let stream = waiting.records.first().map_or(0, |it| it.stream);

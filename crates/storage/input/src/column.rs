@@ -105,7 +105,11 @@ impl<'a> Column<'a, Bytes> {
             parts.iter_mut().for_each(|part| part.validity(&mut bits));
             Block::new(bits.as_slice())
         });
-        let values = Values::encode(field.data_type(), parts)?;
+        let values = match field.data_type() {
+            // One with a name has been passed over, and packing it would lose its values.
+            DataType::Null if field.name().is_empty() => Values::Absent,
+            data_type => Values::encode(data_type, parts)?,
+        };
         Ok(Self {
             name: field.name(),
             nullable: field.is_nullable(),

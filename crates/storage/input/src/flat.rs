@@ -55,6 +55,7 @@ impl Flat {
             self.add_bits(nulls.inner());
         }
         match array.data_type() {
+            DataType::Null => {}
             DataType::Boolean => self.add_bits(array.as_boolean().values()),
             DataType::Utf8 => {
                 let strings = array.as_string::<i32>();

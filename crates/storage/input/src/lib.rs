@@ -20,6 +20,7 @@ mod packed;
 mod pieces;
 mod producer;
 mod readings;
+mod saving;
 mod seen;
 mod topic_note;
 mod topic_place;
@@ -28,13 +29,14 @@ mod words;
 
 use arrow::array::RecordBatch;
 
-pub use appender::{Appender, Receipt, Refusal, Saving};
+pub use appender::{Appender, Receipt, Refusal};
 pub use discards::{Discards, RequestId};
 pub use entry::{Stamp, pack, pack_stamped, unpack};
 pub use fresh::Fresh;
 pub use meter::{Meter, Tally};
 pub use pieces::Unfinished;
 pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
+pub use saving::{Doubt, Ending, Saving};
 pub use seen::{Progress, Seen};
 pub use topic_note::{FirstMessage, Span, TopicNote, TopicSummaries};
 pub use topic_place::TopicPlace;

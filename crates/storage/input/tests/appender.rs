@@ -9,7 +9,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use skewproof_hash::Seed;
-use skewproof_input::{Appender, Receipt, Records, Refusal, Seen, Stamp};
+use skewproof_input::{Appender, Ending, Producer, Receipt, Records, Refusal, Seen, Stamp};
 use skewproof_log::{Log, LogError, MemoryLog, Partition, Partitions, Reader, Topic};
 
 /// Saves every entry, then takes five seconds to say that it failed.
@@ -93,4 +93,51 @@ async fn only_what_never_reached_the_log_is_overload() {
             Ok(_) => panic!("a failed append was acknowledged"),
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_failed_append_counts_only_if_it_lands_before_its_voiding_entry() -> anyhow::Result<()> {
+    let log = new_log();
+    let (appender, driver) = Appender::new(Arc::new(Doubtful(log.clone())), Stamp::default);
+    tokio::spawn(driver);
+    let ending = appender.submit(0, vec![unnumbered(3)?], false)?.follow();
+    let Ending::InDoubt(doubt) = ending.await else {
+        panic!("the append failed");
+    };
+    let late = log.read(Partition::input(0), 0).await?.next().await?.bytes;
+    let void = doubt.voiding_entry()?;
+    for (entries, count) in [([&late, &void, &late], 3), ([&void, &late, &late], 0)] {
+        let mut seen = Seen::default();
+        for entry in entries {
+            seen.admit(entry.clone())?.decode(|_, _| true, |_, _| {})?;
+        }
+        assert_eq!(seen.records(1), count);
+    }
+    Ok(())
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_in_turn_waits_for_the_append_before_it() -> anyhow::Result<()> {
+    for (is_in_turn, entries) in [(true, 1), (false, 2)] {
+        let log = new_log();
+        let (appender, driver) = Appender::new(Arc::new(Doubtful(log.clone())), Stamp::default);
+        tokio::spawn(driver);
+        for _ in 0..2 {
+            appender.submit(0, vec![unnumbered(1)?], is_in_turn)?;
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+        assert_eq!(log.bounds(Partition::input(0)).await?.end, entries);
+    }
+    Ok(())
+}
+
+fn unnumbered(rows: usize) -> anyhow::Result<Records> {
+    let column: ArrayRef = Arc::new(Int64Array::from(vec![7; rows]));
+    Ok(Records {
+        stream: 1,
+        producer: Producer::unnumbered("gateway"),
+        sequence: 0,
+        skipped: 0,
+        batch: RecordBatch::try_from_iter([("n", column)])?,
+    })
 }

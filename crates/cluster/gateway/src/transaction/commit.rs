@@ -5,8 +5,6 @@
 //! taken in the order of `order.rs`, after every check that can be made beforehand. Once one has been
 //! taken, the only error is [`OUTCOME_UNKNOWN`].
 
-use std::collections::BTreeSet;
-
 use arrow::array::RecordBatch;
 use skewproof_control::timing;
 use skewproof_input::{MAX_RECORDS_BYTES, Receipt, Records, Refusal};
@@ -15,7 +13,8 @@ use skewproof_query::SqlError;
 use tokio::time::{Instant, sleep};
 
 use super::order::{Step, in_order};
-use super::{Changes, Held, UNSAVED, unsaved};
+use super::unfinished::Underway;
+use super::{Changes, Held, Targets, UNSAVED, unsaved};
 use crate::ingest::Deletions;
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
@@ -24,10 +23,10 @@ struct Commit<'a> {
     changes: &'a Changes,
     submission: &'a Submission,
     steps_taken: usize,
-    /// The ids of what those steps have created.
-    created: BTreeSet<u64>,
+    /// What those steps have created.
+    created: Targets,
     /// Of the records that are saved, and that reads may not see yet.
-    receipt: Option<Receipt>,
+    receipt: Option<(Receipt, Underway)>,
 }
 
 impl Changes {
@@ -40,6 +39,9 @@ impl Changes {
     /// Saves them all, and returns once a read on any gateway would see them. If this fails or is
     /// interrupted, the caller must [roll back](Self::roll_back) what is left.
     pub async fn commit(&self, submission: &Submission) -> Result<(), SqlError> {
+        if let Some(earlier) = self.unfinished() {
+            earlier.until_ended(&self.0.client).await.map_err(unsaved)?;
+        }
         Box::pin(self.check_steps()).await?;
         let Held {
             definitions,
@@ -60,7 +62,7 @@ impl Changes {
             changes: self,
             submission,
             steps_taken: 0,
-            created: BTreeSet::new(),
+            created: Targets::new(),
             receipt: None,
         };
         for step in Box::pin(in_order(definitions, written)).await? {
@@ -107,17 +109,22 @@ impl Commit<'_> {
         match step {
             Step::Define(definition) => {
                 let (client, author) = (self.client(), self.changes.0.author.clone());
-                let (sql, may_drop) = (&definition.sql, &definition.dropped | &self.created);
-                let defining = client.define_as(author, sql, Some(&may_drop), self.submission);
+                let (sql, targets) = (&definition.sql, &definition.targets | &self.created);
+                let defining = client.define_as(author, sql, Some(&targets), self.submission);
                 let defined = Box::pin(defining).await?;
-                self.created.extend(defined.new_ids);
+                self.created
+                    .extend(defined.new_ids.into_iter().map(|id| (id, None)));
             }
             Step::Save(written) => {
                 let catalog = match written.extent.place.after_definitions {
                     0 => self.client().catalog(),
                     _ => self.client().fresh_catalog().await?,
                 };
-                let stream = written.target(&catalog)?.id;
+                let stream = written.target(&catalog)?;
+                if let Some(earlier) = self.client().unfinished_in(stream) {
+                    earlier.until_ended(self.client()).await.map_err(unsaved)?;
+                }
+                let stream = stream.id;
                 let is_large = written.extent.bytes > MAX_RECORDS_BYTES;
                 let batches = written.into_batches()?;
                 if batches.is_empty() {
@@ -138,7 +145,7 @@ impl Commit<'_> {
         stream: u64,
         batches: Vec<RecordBatch>,
         may_wait: bool,
-    ) -> Result<Receipt, Refusal> {
+    ) -> Result<(Receipt, Underway), Refusal> {
         let (client, patience) = (self.client(), Patience::new());
         let records = Vec::from_iter(batches.into_iter().map(|batch| Records {
             stream,
@@ -149,7 +156,7 @@ impl Commit<'_> {
         }));
         self.submission.begin();
         loop {
-            match client.admit(records.clone(), Deletions::OfRowsRead).await {
+            match self.changes.save_and_follow(records.clone()).await {
                 Err(Refusal::Overloaded(_)) if may_wait && patience.wait().await => {}
                 outcome => return outcome,
             }
@@ -157,11 +164,12 @@ impl Commit<'_> {
     }
 
     async fn until_visible(&mut self) -> Result<(), SqlError> {
-        if let Some(receipt) = self.receipt.take() {
+        if let Some((receipt, underway)) = self.receipt.take() {
             (self.client().until_visible(receipt).await).map_err(|error| {
                 let message = format!("the rows are saved, but cannot be read: {}", error.message);
                 SqlError::new(OUTCOME_UNKNOWN, message)
             })?;
+            underway.finish();
         }
         Ok(())
     }

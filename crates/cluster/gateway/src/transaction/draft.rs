@@ -17,12 +17,15 @@ use crate::{Marker, Snapshot};
 const DEFINITION_BYTES: usize = 16 << 10;
 const COMPILED_BYTES_PER_BYTE: usize = 16;
 
+/// Relations by their ids, each with a slot if only that column is meant.
+pub(crate) type Targets = BTreeSet<(u64, Option<usize>)>;
+
 /// A CREATE, ALTER or DROP that has been checked, and not yet logged.
 pub(super) struct Definition {
     pub sql: String,
-    /// The ids of what it dropped from the cluster's catalog when its client sent it. It may never
-    /// drop anything else, such as a table that has taken the same name since.
-    pub dropped: BTreeSet<u64>,
+    /// What it dropped or altered in the cluster's catalog when its client sent it. It may never
+    /// harm anything else, such as a table or a column that has taken the same name since.
+    pub targets: Targets,
     /// The names of the streams, tables and views that it drops, renames or replaces, be they the
     /// transaction's own. A table that gains or loses a column is replaced.
     pub ended: BTreeSet<String>,
@@ -122,7 +125,7 @@ impl Changes {
         }
         let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
         held.definitions.push(Arc::new(Definition {
-            dropped: dropped_from(&tried.base, &defined),
+            targets: targets_in(&tried.base, &defined),
             ended: names_ended(&before, &tried.catalog),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
@@ -165,7 +168,7 @@ impl Changes {
         });
         while let Some(next) = self.definition(tried.definitions)? {
             let defined = Box::pin(self.try_next(state, &mut tried, &next.sql)).await?;
-            check_dropped(&tried.base, &defined, &next.dropped).map_err(unsaved)?;
+            check_targets(&tried.base, &defined, &next.targets).map_err(unsaved)?;
             self.held()?.tried = Some(tried.clone());
             tokio::task::yield_now().await;
         }
@@ -216,17 +219,27 @@ impl Changes {
     }
 }
 
-/// Fails if a definition drops anything from `base` whose id is not `allowed`.
-pub(crate) fn check_dropped(
+/// Fails if a definition drops or alters anything in `base` that is not `allowed`.
+pub(crate) fn check_targets(
     base: &Catalog,
     defined: &Defined,
-    allowed: &BTreeSet<u64>,
+    allowed: &Targets,
 ) -> Result<(), SqlError> {
-    let why = "a DROP would now remove something that another session has created since";
-    match dropped_from(base, defined).is_subset(allowed) {
+    let why = match defined.altered.is_empty() {
+        true => "a DROP would now remove something that another session has created since",
+        false => "an ALTER would now change something that another session has created since",
+    };
+    let targets = targets_in(base, defined);
+    match (targets.difference(allowed)).all(|(id, _)| allowed.contains(&(*id, None))) {
         true => Ok(()),
         false => Err(SqlError::new("40001", why)),
     }
+}
+
+fn targets_in(base: &Catalog, defined: &Defined) -> Targets {
+    let dropped = dropped_from(base, defined).into_iter().map(|id| (id, None));
+    let altered = defined.altered.iter().filter(|(id, _)| *id <= base.last_id);
+    dropped.chain(altered.copied()).collect()
 }
 
 /// The ids of what a definition drops, other than what its own transaction has created.

@@ -6,11 +6,13 @@
 //!
 //! `draft.rs` gives the catalog as the transaction sees it, and `own_rows.rs` the rows that it has
 //! written to a table. `writer.rs` adds records, `written.rs` keeps them, and `commit.rs` saves all.
+//! `unfinished.rs` follows the records of a commit that has ended without knowing their fate.
 
 mod commit;
 mod draft;
 mod order;
 mod own_rows;
+mod unfinished;
 mod writer;
 mod written;
 
@@ -24,9 +26,11 @@ use skewproof_serve::Claim;
 use tokio::task::JoinSet;
 
 pub use self::draft::Draft;
-pub(crate) use self::draft::check_dropped;
 use self::draft::{Definition, Tried};
+pub(crate) use self::draft::{Targets, check_targets};
 pub use self::own_rows::{OwnRecord, OwnRows};
+pub(crate) use self::unfinished::Abandoned;
+pub use self::unfinished::Unfinished;
 pub use self::writer::Writer;
 use self::written::{Extent, Written};
 use crate::Client;
@@ -43,6 +47,7 @@ struct Shared {
     /// `None` stands for an administrator.
     author: Option<Owner>,
     held: Mutex<Held>,
+    abandoned: Abandoned,
 }
 
 #[derive(Default)]
@@ -86,6 +91,7 @@ impl Client {
             user: user.to_owned(),
             author,
             held: Mutex::default(),
+            abandoned: Abandoned::default(),
         }))
     }
 }

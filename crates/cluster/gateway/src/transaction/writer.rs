@@ -26,10 +26,11 @@ impl Changes {
     /// Begins a statement that writes to a stream of `draft`.
     pub fn writer(&self, draft: &Draft, stream: &Arc<Stream>) -> Result<Writer, SqlError> {
         let mut held = self.held()?;
-        if let Some(earlier) = held.written_to(&stream.name) {
-            earlier.unaltered_target(draft.catalog())?;
-        } else {
-            (held.written).push(Written::new(stream.clone(), draft.is_new_stream(stream)));
+        let fresh = Written::new(stream.clone(), draft.is_new_stream(stream));
+        match held.written_to(&stream.name) {
+            Some(earlier) if earlier.extent.records == 0 => *earlier = fresh,
+            Some(earlier) => drop(earlier.unaltered_target(draft.catalog())?),
+            None => held.written.push(fresh),
         }
         let place = Place {
             after_definitions: held.definitions.len(),
@@ -44,6 +45,10 @@ impl Changes {
             account: self.claim(&mut held).account().clone(),
         })
     }
+}
+
+fn ended() -> SqlError {
+    SqlError::internal("a statement outlived its transaction")
 }
 
 impl Writer {
@@ -63,6 +68,15 @@ impl Writer {
         }
     }
 
+    /// Fails if the stream is no longer as the statement found it. Its query was bound later, so its rows
+    /// may have other columns.
+    pub async fn check_unaltered(&self) -> Result<(), SqlError> {
+        let draft = self.changes.draft_for_writing(&self.stream.name).await?;
+        let mut held = self.changes.held()?;
+        let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
+        written.unaltered_target(draft.catalog()).map(drop)
+    }
+
     /// Adds the records of an INSERT or a COPY after those that it has. Nothing is saved yet.
     pub fn add(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
         self.append(batches, false)
@@ -75,7 +89,6 @@ impl Writer {
 
     fn append(&self, batches: &[RecordBatch], destroys_rows: bool) -> Result<(), SqlError> {
         let mut held = self.changes.held()?;
-        let ended = || SqlError::internal("a statement outlived its transaction");
         let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
         if batches.iter().any(|it| it.num_rows() > 0) {
             let has_key = (self.stream.table.as_ref()).is_some_and(|it| !it.key.is_empty());

@@ -182,10 +182,14 @@ impl Written {
     pub fn target<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Stream>, SqlError> {
         let own = &self.stream;
         let is_meant = |it: &&Arc<Stream>| match self.is_new {
-            true => it.columns == own.columns && it.lengths == own.lengths && it.table == own.table,
+            true => {
+                (&it.columns, &it.lengths, &it.table) == (&own.columns, &own.lengths, &own.table)
+                    && it.schema() == own.schema()
+            }
             false => {
                 it.id == own.id
                     && it.name_reused_since(&own.schema()).is_none()
+                    && it.fits(&own.schema())
                     && types_agree(own, it)
             }
         };
@@ -278,8 +282,12 @@ impl Written {
 
 /// Another session may have given another type to a column that `own` got by `ADD COLUMN IF NOT EXISTS`.
 fn types_agree(own: &Stream, now: &Stream) -> bool {
-    own.columns.iter().enumerate().all(|(at, column)| {
-        (now.column_in(own.slot(at))).is_none_or(|at| now.columns[at].ty == column.ty)
+    let type_of = |stream: &Stream, at: usize| {
+        let length = stream.lengths.iter().find(|it| it.0 == at);
+        (stream.columns[at].ty, length.map(|it| it.1))
+    };
+    (0..own.columns.len()).all(|at| {
+        (now.column_in(own.slot(at))).is_none_or(|it| type_of(now, it) == type_of(own, at))
     })
 }
 

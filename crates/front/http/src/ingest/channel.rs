@@ -1,8 +1,8 @@
 //! `POST /v1/channel`: one request that stays open, and carries a producer's batches for any streams.
 //!
 //! Each batch is checked and saved exactly as a request of its own would be. What they share is the
-//! connection's reads, one marker in the control log for each answer, and the answer itself, which
-//! covers all the batches that came before it. A batch is handed to the log as soon as it has arrived.
+//! connection's reads, the markers in the control log that confirm their names, and the answer, which
+//! covers all the batches that came before it. A batch is handed to the log as soon as a marker has followed it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -15,9 +15,10 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, join};
 use serde::{Deserialize, Serialize};
 use skewproof_gateway::Submitted;
+use skewproof_input::Records;
 use skewproof_query::Stream;
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
@@ -43,9 +44,23 @@ struct Label {
     bytes: usize,
 }
 
+/// A batch that waits for its names to be confirmed.
+struct Decoded {
+    head: Head,
+    body: Bytes,
+    room: Claim,
+    stream: Arc<Stream>,
+    records: Records,
+}
+
+/// A batch, and its place among those that wait for an answer.
+type Arrival = (
+    Result<Decoded, Rejection>,
+    mpsc::OwnedPermit<Result<Taken, Rejection>>,
+);
+
 /// A batch that is on its way to the log.
 struct Taken {
-    stream: Arc<Stream>,
     /// `None` if it has no records.
     submitted: Option<Submitted>,
     /// With the stream's name as it was given, for the channel's first batch of each stream.
@@ -108,7 +123,10 @@ impl Ingest {
                     .and_then(|it| it.answer_every_ms);
                 let (batches, unanswered) = mpsc::channel(MAX_UNANSWERED);
                 let reading = async {
-                    self.read_batches(head, portions, batches).await;
+                    // Each holds a place in `batches`, which bounds them.
+                    let (arrivals, arrived) = mpsc::unbounded_channel();
+                    let reading = self.read_batches(head, portions, batches, arrivals);
+                    join(reading, self.submit_batches(arrived)).await;
                     std::future::pending().await
                 };
                 tokio::select! {
@@ -162,23 +180,44 @@ impl Ingest {
         mut head: Head,
         mut portions: Portions,
         batches: mpsc::Sender<Result<Taken, Rejection>>,
+        arrivals: mpsc::UnboundedSender<Arrival>,
     ) {
-        let mut streams = BTreeSet::new();
         while portions.has_more().await {
-            let Ok(place) = batches.reserve().await else {
+            let Ok(place) = batches.clone().reserve_owned().await else {
                 return;
             };
-            place.send(self.take(&mut head, &mut portions, &mut streams).await);
+            let batch = self.read_batch(&mut head, &mut portions).await;
+            if arrivals.send((batch, place)).is_err() {
+                return;
+            }
         }
     }
 
-    /// Reads the next batch, and hands it to the log. `streams` has the ids of those met so far.
-    async fn take(
+    /// Hands batches to the log in order. All those that have come share the next marker.
+    async fn submit_batches(&self, mut arrived: mpsc::UnboundedReceiver<Arrival>) {
+        let (mut streams, mut group) = (BTreeSet::new(), Vec::new());
+        while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
+            let decoded = group.iter().filter_map(|it| it.0.as_ref().ok());
+            let count = decoded.map(|it| it.records.batch.num_rows() as u64).sum();
+            let confirmed = match count {
+                0 => Ok(()),
+                _ => self.client.confirm_names(count).await,
+            };
+            for (batch, place) in std::mem::take(&mut group) {
+                place.send(match (batch, confirmed.clone()) {
+                    (Ok(batch), Ok(())) => self.take(batch, &mut streams).await,
+                    (Ok(_), Err(refusal)) => Err(refusal.into()),
+                    (Err(rejection), _) => Err(rejection),
+                });
+            }
+        }
+    }
+
+    async fn read_batch(
         &self,
         head: &mut Head,
         portions: &mut Portions,
-        streams: &mut BTreeSet<u64>,
-    ) -> Result<Taken, Rejection> {
+    ) -> Result<Decoded, Rejection> {
         let label: Label = serde_json::from_slice(&portions.line().await?).map_err(|error| {
             let expected = r#"expected a line such as {"stream":"s","sequence":0,"bytes":12}"#;
             portions.abandon(Rejection::invalid(format!("{expected} ({error})")))
@@ -199,18 +238,36 @@ impl Ingest {
             parameters.sequence = label.sequence;
         }
         let (stream, records) = self.resolve(head, Ok(&body.bytes)).await?;
+        if records.batch.num_rows() > 0 {
+            self.client.check_room(&stream, &records)?;
+        }
+        Ok(Decoded {
+            head: head.clone(),
+            body: body.bytes,
+            room: body.room,
+            stream,
+            records,
+        })
+    }
+
+    /// Hands a batch to the log once a marker has followed it. `streams` has the ids of those met so far.
+    async fn take(&self, batch: Decoded, streams: &mut BTreeSet<u64>) -> Result<Taken, Rejection> {
+        let head = &batch.head;
+        let (stream, records) = match self.is_outdated(&batch.stream) {
+            true => Box::pin(self.resolve(head, Ok(&batch.body))).await?,
+            false => (batch.stream, batch.records),
+        };
         let affinity = || self.client.affinity(&stream, &records.producer);
         let affinity = (!streams.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
         let submitted = match records.batch.num_rows() {
             0 => None,
-            _ => Some(self.client.submit(records).await?),
+            _ => Some(self.client.submit_confirmed(records, true).await?),
         };
         streams.insert(stream.id);
         Ok(Taken {
-            stream,
             submitted,
             affinity,
-            _room: body.room,
+            _room: batch.room,
         })
     }
 
@@ -249,22 +306,15 @@ impl Ingest {
         for (number, batch) in (first..).zip(&mut batches) {
             match batch {
                 Ok(taken) => {
-                    saving.extend(
-                        taken
-                            .submitted
-                            .take()
-                            .map(|it| ((number, &taken.stream), it)),
-                    );
+                    saving.extend(taken.submitted.take().map(|it| (number, it)));
                     answer.affinity.extend(taken.affinity.take());
                 }
                 Err(rejection) => answer.fail(number, rejection.clone()),
             }
         }
         let (numbers, submitted) = saving;
-        for ((number, stream), outcome) in
-            numbers.into_iter().zip(self.client.settle(submitted).await)
-        {
-            if let Err(refusal) = outcome.and_then(|_| self.client.confirm_names(stream)) {
+        for (number, outcome) in numbers.into_iter().zip(self.client.settle(submitted).await) {
+            if let Err(refusal) = outcome {
                 answer.fail(number, refusal.into());
             }
         }

@@ -252,7 +252,7 @@ impl Session {
     async fn write(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
         // An UPDATE that read a held version would undo every change made since.
-        let reading = match statement {
+        let reading = || match statement {
             ast::Statement::Insert(_) => self.reading(),
             _ => self.newest_reading(),
         };

@@ -63,7 +63,10 @@ pub struct Defined {
     pub new_ids: Vec<u64>,
     /// The ids of the streams and views that it dropped.
     pub dropped: Vec<u64>,
-    /// Those views among them that may be dropped only if they could be built again.
+    /// The ids of the streams that it renamed or gave another retention and, with their slots, of those
+    /// whose columns it dropped or renamed.
+    pub altered: Vec<(u64, Option<usize>)>,
+    /// The dropped views that may go only if they could be built again.
     pub unforced: Vec<Arc<View>>,
     /// The views that go with a stream or a table, unless it was forced. They too may be the only record
     /// of a stream that stays.
