@@ -30,7 +30,7 @@ fn value(stream: &Stream, at: usize) -> Value {
 /// A record of `written`, as `reader` finds it once it has been logged and then archived.
 fn replayed(written: &Stream, reader: &Stream) -> Outcome<Vec<Value>> {
     let columns = written.columns.iter().enumerate();
-    let arrays = columns.map(|(at, it)| to_array(it.ty, [value(written, at)].into_iter()));
+    let arrays = columns.map(|(at, it)| to_array(it.ty, [value(written, at)]));
     let mut batch = RecordBatch::try_new(written.schema(), arrays.collect::<Result<_, _>>()?)?;
     for _ in 0..2 {
         let entry = Archive::pack(written.id, vec![batch.clone()])?;
