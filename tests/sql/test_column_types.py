@@ -12,7 +12,7 @@ import pyarrow as pa
 import pytest
 from psycopg.types.json import Jsonb
 
-from support.differential.compare import AGREES, BOTH_FAIL, REFUSED, Failure, judge, run, without_negative_zero
+from support.differential.compare import AGREES, BOTH_FAIL, REFUSED, Failure, judge, run
 from support.harness import NDJSON
 from support.postgres import Postgres
 
@@ -112,7 +112,7 @@ def test_expressions_and_queries_agree_in_reads_and_in_views(both):
     for query in [*QUERIES, *(query.replace("'{}'", "'{{}}'") for query in lists)]:
         expected = run(theirs, query.format("kept"))
         compare(query, run(ours, query.format("kept")), expected)
-        compare(query, *map(without_negative_zero, (as_view(ours, query.format("logged")), expected)))
+        compare(query, as_view(ours, query.format("logged")), expected)
     assert not wrong, "\n".join(wrong)
     for query in REFUSED_QUERIES:
         for outcome in [run(ours, query.format("kept")), as_view(ours, query.format("logged"))]:

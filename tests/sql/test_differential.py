@@ -3,7 +3,7 @@
 What is drawn comes from `skewproof.functions`, which lists the tables that the binder itself uses. The
 functions of the catalog, the session and the clock are not in that list, and are not compared.
 
-Three differences that docs/sql.md states are allowed for. A view gives -0 as 0. A sum of doubles is
+Two differences that docs/sql.md states are allowed for. A sum of doubles is
 exact, so only doubles that add exactly are summed. Of equal values that print differently, an
 aggregate may show any one.
 
@@ -30,7 +30,6 @@ from support.differential.compare import (
     judge,
     only_columns,
     run,
-    without_negative_zero,
 )
 from support.differential.expressions import SCALARS, Expressions, parse_accepted
 from support.differential.values import ORDINARY_ROWS, ROWS, draw_rows, quoted, schema
@@ -136,7 +135,7 @@ class Comparison:
         with ThreadPoolExecutor(VIEWS_AT_ONCE) as pool:
             for batch, results in zip(batches, pool.map(outcomes, batches)):
                 for case, ours in zip(batch, results):
-                    self.record(position, case.item, query([case]), *map(without_negative_zero, (ours, expected[case])))
+                    self.record(position, case.item, query([case]), ours, expected[case])
 
     def answerable(self, item):
         """An ordinary expression for `item`, and a row on which PostgreSQL gives it a value."""

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import psycopg
 import pytest
 
-from support.differential.compare import Answer, run, run_when_live, without_negative_zero
+from support.differential.compare import Answer, run, run_when_live
 from support.drawn import rankings
 from support.harness import Cluster, patiently
 from support.postgres import Postgres
@@ -36,7 +36,7 @@ def shuffling_cluster(tmp_path_factory):
 
 
 def answer(connection, query):
-    outcome = without_negative_zero(run_when_live(connection, query))
+    outcome = run_when_live(connection, query)
     assert isinstance(outcome, Answer), query
     return outcome._replace(rows=sorted(outcome.rows, key=repr))
 

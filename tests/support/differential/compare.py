@@ -42,14 +42,6 @@ def only_columns(answer, *columns):
     return Answer(of(answer.names), of(answer.types), [tuple(of(row)) for row in answer.rows])
 
 
-def without_negative_zero(outcome):
-    """A view gives a double's -0 as 0."""
-    if isinstance(outcome, Failure):
-        return outcome
-    rows = [tuple("0" if (cell, ty) == ("-0", FLOAT8) else cell for cell, ty in zip(row, outcome.types)) for row in outcome.rows]
-    return outcome._replace(rows=rows)
-
-
 def is_refusal(failure):
     """Whether the error names something that we lack, which includes the limits in docs/sql.md."""
     return failure.code == "0A000" or "supported" in failure.message

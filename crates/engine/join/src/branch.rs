@@ -1,8 +1,8 @@
 //! Turns the records of one [branch](Branch) into records of its union.
 //!
 //! Only the columns that the view reads are computed. A record on which the branch fails is left
-//! out, and counted as a failed record that could belong to any group. That is what the view would
-//! see if the branch were a view of its own.
+//! out, and counted as a failed record that could belong to any group. It leaves a recent range when the
+//! record would have, unless its time cannot be computed.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use arrow::datatypes::{Field, Schema};
 use skewproof_aggregate::Failure;
 use skewproof_query::{Branch, Expr, Input, SqlError, Value, to_array};
 
-use crate::evaluation::{describe, least_errors};
+use crate::evaluation::{describe, least_errors, step};
 use crate::{Program, Weight};
 
 /// Unnesting ends a batch once it has this many records.
@@ -30,6 +30,8 @@ pub(crate) struct BranchReader<'a> {
     branch: &'a Branch,
     /// The union's columns that the alias reads.
     wanted: BTreeSet<usize>,
+    /// A record's step in each of the alias's ranges, unless that comes from an unnested item.
+    steps: Vec<Option<Expr>>,
 }
 
 /// Some records, with their weights if they are signed.
@@ -51,11 +53,22 @@ impl Program {
 impl<'a> BranchReader<'a> {
     /// `None` unless `input` is a branch.
     pub fn new(program: &Program, input: Input<'a>) -> Option<Self> {
+        let (branch, view) = (input.branch?, &program.view);
+        let bindings = &view.aliases[input.alias].bindings;
+        let steps = view.ranges_of(input.alias).map(|range| {
+            let (_, step) = bindings.iter().find(|it| it.0 == range.variable)?;
+            let is_of_record = step
+                .columns()
+                .iter()
+                .all(|at| !branch.unnested.contains(at));
+            is_of_record.then(|| step.substitute(&mut |at, _| branch.outputs[at].clone()))
+        });
         Some(Self {
-            branch: input.branch?,
+            branch,
+            steps: steps.collect(),
             wanted: program
                 .columns_read(input.alias)
-                .chain(input.branch?.unnested.iter().copied())
+                .chain(branch.unnested.iter().copied())
                 .collect(),
         })
     }
@@ -69,11 +82,11 @@ impl<'a> BranchReader<'a> {
         (expressions.flat_map(Expr::columns)).chain(self.branch.copies)
     }
 
-    /// The union's records. `failed` gets each failure, with the weight of its record.
+    /// The union's records. `failed` gets each failure, with the steps and the weight of its record.
     pub fn convert(
         &self,
         mut given: Weighted,
-        mut failed: impl FnMut(Failure, Weight),
+        mut failed: impl FnMut(Failure, Vec<Option<i64>>, Weight),
     ) -> Weighted {
         let mut fail = |given: &Weighted, record: u32, error: &SqlError| {
             let (stream, read) = (&self.branch.stream, self.columns_read());
@@ -81,10 +94,17 @@ impl<'a> BranchReader<'a> {
                 .weights
                 .as_ref()
                 .map_or(1.into(), |all| all[record as usize]);
-            failed(
-                describe(stream, read, &given.records, record, error),
-                weight,
-            );
+            let steps = self.steps.iter().map(|it| match it {
+                Some(it) => step(&it.eval_batch(&given.records.slice(record as usize, 1)), 0),
+                None => Some(None),
+            });
+            if let Some(steps) = steps.collect() {
+                failed(
+                    describe(stream, read, &given.records, record, error),
+                    steps,
+                    weight,
+                );
+            }
         };
         if let Some(filter) = &self.branch.filter {
             let passed = filter.eval_batch(&given.records);

@@ -222,7 +222,7 @@ pub(crate) fn least_errors<'a>(
 
 /// A record's step in a range: `Some(None)` if that failed, and `None` if its time is NULL, which
 /// no range holds.
-fn step(steps: &Evaluated, record: u32) -> Option<Option<i64>> {
+pub(crate) fn step(steps: &Evaluated, record: u32) -> Option<Option<i64>> {
     match Value::from_array(&steps.values, record as usize) {
         Value::Timestamp(step) => Some(Some(step)),
         _ => (steps

@@ -60,7 +60,8 @@ impl Program {
     ) -> Inputs {
         let mut rows = FailedRows::new(true);
         for (failure, weight) in failures {
-            rows.add(&self.failed_row(alias, failure, weight.into()));
+            let steps = vec![None; self.view.ranges_of(alias).count()];
+            rows.add(&Self::failed_row(failure, steps, weight.into()));
         }
         Inputs {
             failed: rows.into_rows(),
@@ -68,13 +69,13 @@ impl Program {
         }
     }
 
-    /// A record that failed before it reached `alias`.
-    fn failed_row(&self, alias: usize, least: Failure, weight: Weight) -> FailedRow {
+    /// A record that failed before it reached its alias.
+    fn failed_row(least: Failure, steps: Vec<Option<i64>>, weight: Weight) -> FailedRow {
         let kind = Kind {
             code: least.error.code.clone(),
             fails_view: true,
             scope: Default::default(),
-            steps: vec![None; self.view.ranges_of(alias).count()],
+            steps,
         };
         FailedRow {
             kind,
@@ -177,13 +178,13 @@ impl<'a> Projector<'a> {
         records: &RecordBatch,
         weights: Option<&[Weight]>,
     ) -> Option<impl Iterator<Item = Weighted> + use<'a>> {
-        let (branch, alias) = (self.branch.as_ref()?, self.batch.alias);
+        let branch = self.branch.as_ref()?;
         let given = Weighted {
             records: records.clone(),
             weights: weights.map(<[_]>::to_vec),
         };
-        let converted = branch.convert(given, |failure, weight| {
-            (self.failed).add(&self.program.failed_row(alias, failure, weight));
+        let converted = branch.convert(given, |failure, steps, weight| {
+            (self.failed).add(&Program::failed_row(failure, steps, weight));
         });
         let dropped = records.num_rows() - converted.records.num_rows();
         self.expected = self.expected.saturating_sub(dropped);

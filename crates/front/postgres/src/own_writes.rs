@@ -237,6 +237,7 @@ impl TableRead {
             outputs: asked.outputs,
             columns: asked.columns,
             computed: Default::default(),
+            tie_breakers: Default::default(),
             width,
         }
     }

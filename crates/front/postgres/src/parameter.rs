@@ -24,7 +24,14 @@ pub(crate) struct Parameter {
     /// `None` is NULL.
     pub text: Option<String>,
     /// What the client said of a string that has no `ty`. It counts only in [`type_strings`].
+    /// For an array, it is what the client said of the items.
     pub string: Option<StringType>,
+}
+
+impl Parameter {
+    pub fn is_array(&self) -> bool {
+        matches!(self.ty, Some(Type::Array(_)))
+    }
 }
 
 /// Their values, for the binder.
@@ -72,6 +79,13 @@ pub(crate) fn declare(tree: &mut impl VisitMut, parameters: &[Parameter]) -> Res
         }
         if let Some(ty) = parameter.ty {
             *expr = cast(expr.clone(), ty);
+        }
+        if parameter.is_array()
+            && parameter.string == Some(StringType::Varchar)
+            && let Expr::Cast { data_type, .. } = expr
+        {
+            let item = Box::new(ast::DataType::Varchar(None));
+            *data_type = ast::DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, None));
         }
         Ok(())
     };

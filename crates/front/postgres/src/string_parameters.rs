@@ -43,7 +43,10 @@ impl Places<'_> {
     }
 
     fn keep(&self, expr: &mut Expr) {
-        if self.parameter(expr).is_some_and(|it| it.string.is_some()) {
+        if self
+            .parameter(expr)
+            .is_some_and(|it| it.string.is_some() && !it.is_array())
+        {
             *expr = cast(expr.clone(), Type::Text);
         }
     }

@@ -107,7 +107,8 @@ fn windows(
         op,
         right: Box::new(right),
     };
-    let origin = text(Value::Timestamp((offset % slide) as i64).to_string());
+    // Every session has the same windows. A TIMESTAMP ignores the offset.
+    let origin = text(format!("{}+00", Value::Timestamp((offset % slide) as i64)));
     let latest = syntax::call("date_bin", &[&interval(slide), time, &origin]);
     let moved = |micros| match micros {
         0 => latest.clone(),

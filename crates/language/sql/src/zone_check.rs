@@ -3,7 +3,7 @@
 //! A materialized view is computed in UTC, whoever defines or reads it. A plain view follows its
 //! reader's zone, except that its constants are read in UTC.
 
-use crate::bind::bind_query;
+use crate::bind::{bind_query, bind_view};
 use crate::catalog::Names;
 use crate::definition::Definition;
 use crate::effort::within_effort;
@@ -22,7 +22,12 @@ pub fn check_zone(catalog: &Catalog, sql: &str, zone: &SessionZone) -> Result<()
     if exists && view.if_not_exists {
         return Ok(());
     }
-    let bind = || within_effort(|| bind_query(&Names::new(catalog), &view.query).map(drop));
+    let bind = || {
+        within_effort(|| match is_materialized {
+            true => bind_view(&Names::new(catalog), &view.query).map(drop),
+            false => bind_query(&Names::new(catalog), &view.query).map(drop),
+        })
+    };
     let (bound, uses) = zone.bind_and_watch(bind);
     let (what, remedy) = match (uses.constant, uses.call.filter(|_| is_materialized)) {
         (Some(time), _) => (

@@ -258,7 +258,7 @@ pub(super) fn read_parameter(
     let ty = declared_type(oid).or_else(|| string_type(oid, text.as_deref()?, is_repeated));
     let string = match oid {
         oid::TEXT | oid::NAME => Some(StringType::Text),
-        oid::VARCHAR => Some(StringType::Varchar),
+        oid::VARCHAR | oid::VARCHAR_ARRAY => Some(StringType::Varchar),
         _ => None,
     };
     Ok(Parameter { ty, text, string })

@@ -14,6 +14,7 @@ pub(super) fn prune(query: &mut Query) {
         unread: take(&mut query.computed),
         read: ComputedColumns::new(),
         needed: BTreeSet::new(),
+        tie_breakers: take(&mut query.tie_breakers),
     };
     query.outputs.iter().for_each(|output| pruner.need(output));
     pruner.prune(&mut query.plan);
@@ -25,6 +26,7 @@ struct Pruner {
     unread: ComputedColumns,
     read: ComputedColumns,
     needed: BTreeSet<ColumnId>,
+    tie_breakers: BTreeSet<ColumnId>,
 }
 
 impl Pruner {
@@ -73,7 +75,8 @@ impl Pruner {
                 source: Source::View(selection),
                 columns,
             } => {
-                let kept: Vec<_> = columns.iter().map(is_needed).collect();
+                let is_fetched = |id| is_needed(id) || self.tie_breakers.contains(id);
+                let kept: Vec<_> = columns.iter().map(is_fetched).collect();
                 retain(columns, &kept);
                 retain(&mut selection.outputs, &kept);
                 retain(&mut selection.columns, &kept);

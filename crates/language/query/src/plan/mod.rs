@@ -51,6 +51,9 @@ pub struct Query {
     pub computed: ComputedColumns,
     /// Every column id is less than this.
     pub width: usize,
+    /// Columns that a scan fetches even if nothing reads them, so that its rows come in the same order as
+    /// in another copy of the same part of the statement.
+    pub tie_breakers: BTreeSet<ColumnId>,
 }
 
 /// The subqueries and host function calls of a statement, by the column that stands for each.

@@ -96,6 +96,11 @@ impl Binder<'_> {
                 ));
             }
         };
+        if array.ty() == Some(Type::Jsonb) {
+            return Err(SqlError::unsupported(
+                "a subscript of jsonb, in place of ->,",
+            ));
+        }
         let element = array.ty().and_then(Type::element);
         let element = element
             .ok_or_else(|| SqlError::new("42804", format!("cannot subscript type {array}")))?;

@@ -161,7 +161,8 @@ fn choice(operator: Operator, name: &str, args: Vec<Term>) -> Built {
 fn null_if(args: Vec<Term>) -> Built {
     let [value, other] = <[Term; 2]>::try_from(args).map_err(|args| missing("nullif", &args))?;
     if value.is_varchar() && matches!(other.ty(), Some(Type::Char(_))) {
-        return Err(SqlError::unsupported("nullif of a VARCHAR and a CHAR"));
+        // They are compared as CHARs, but the result keeps its trailing spaces.
+        return Ok(unless(equal(value.clone(), other)?, value.settle()?));
     }
     // PostgreSQL's result would be a text for the first, and a CHAR without a length for the second.
     let is_padded_otherwise = matches!(
@@ -183,13 +184,17 @@ fn null_if(args: Vec<Term>) -> Built {
         let ty = if is_real(ty) { Type::Double } else { ty };
         value = Term::from(value).argument(ty.bare())?;
     }
+    Ok(unless(equal(value.clone().into(), other)?, value))
+}
+
+/// `value`, or NULL where `condition` is true.
+fn unless(condition: Expr, value: Expr) -> Expr {
     let ty = value.ty();
-    let same = equal(value.clone().into(), other)?;
-    Ok(Expr::call(
+    Expr::call(
         Operator::Case,
-        vec![same, Expr::Literal(Value::Null, ty), value],
+        vec![condition, Expr::Literal(Value::Null, ty), value],
         ty,
-    ))
+    )
 }
 
 /// The first argument of a `nullif` of a CHAR and a text, in a type that adds no padding to it.

@@ -152,6 +152,11 @@ pub(super) fn quantified(
     };
     let declared = array.passed_on();
     let array = array.to(array_of(element)?)?;
+    // Unlike those of a written list, the items are not rounded to a REAL.
+    let value = match value.ty() {
+        Some(Type::Real) if element != Type::Real => value.to(Type::Double)?.into(),
+        _ => value,
+    };
     // A constant list is an IN, which a read can answer by looking up each item.
     if let (Comparison::Equal, false, Expr::Literal(Value::Array(items), _)) =
         (comparison, is_all, &array)
@@ -164,11 +169,10 @@ pub(super) fn quantified(
         let terms = comparable(with_items(value, items.collect()))?;
         return Ok(Expr::test(Operator::In, terms));
     }
-    if declared == Declared::Varchar && matches!(value.ty(), Some(Type::Char(_))) {
-        return Err(SqlError::unsupported(
-            "comparing a CHAR with an array of VARCHAR",
-        ));
-    }
+    let array = match (declared, value.ty()) {
+        (Declared::Varchar, Some(Type::Char(_))) => without_trailing_spaces(array)?,
+        _ => array,
+    };
     let value = comparable(vec![value, Expr::Literal(Value::Null, element).into()])?.remove(0);
     let array = array.cast(array_of(value.ty())?);
     let function = if is_all {
@@ -180,6 +184,28 @@ pub(super) fn quantified(
         Operator::Array(function(comparison)),
         vec![value, array],
     ))
+}
+
+/// An array of VARCHAR, as it is compared with a CHAR.
+fn without_trailing_spaces(array: Expr) -> Result<Expr, SqlError> {
+    match array {
+        Expr::Literal(Value::Array(items), ty) => {
+            let trimmed = items.iter().map(|item| match item {
+                Value::Text(text) => text.trim_end_matches(' ').into(),
+                other => other.clone(),
+            });
+            Ok(Expr::Literal(Value::Array(trimmed.collect()), ty))
+        }
+        Expr::Literal(..) => Ok(array),
+        Expr::Call(construct @ Operator::Array(ArrayFunction::Construct), items, ty) => {
+            let trimmed = |item: Expr| functions::call("rtrim", vec![item.into()])?.settle();
+            let items = items.into_iter().map(trimmed).collect::<Result<_, _>>()?;
+            Ok(Expr::call(construct, items, ty))
+        }
+        _ => Err(SqlError::unsupported(
+            "comparing a CHAR with a computed array of VARCHAR",
+        )),
+    }
 }
 
 /// Gives a constant the other operand's type if that loses nothing, so that the other needs no cast.

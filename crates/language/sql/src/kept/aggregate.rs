@@ -293,7 +293,9 @@ impl<'a> KeptAggregate<'a> {
     pub fn complete(&self, rows: &mut Vec<Row>) {
         if rows.is_empty() && !self.has_keys() {
             let over_nothing = |call: &GroupedCall| match call.aggregate.function {
-                Function::Count => Value::Int(0),
+                Function::Count => {
+                    (Value::Int(0).cast(call.aggregate.ty)).expect("every type of count has a zero")
+                }
                 _ => Value::Null,
             };
             rows.push(self.asked.calls.iter().map(over_nothing).collect());

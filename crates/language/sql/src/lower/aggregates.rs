@@ -63,6 +63,9 @@ impl Select {
             Reducer::Total { average: true } => parts.plain(Function::Avg, value),
             Reducer::Total { average: false } => parts.plain(Function::Sum, value),
             Reducer::Variance(variance) => parts.variance(variance, &value),
+            Reducer::Regression(_) if measure.distinct => Err(SqlError::unsupported(
+                "in a view, a statistic of pairs with DISTINCT",
+            )),
             Reducer::Regression(regression) => Ok(parts.regression(regression)),
             Reducer::StringAgg | Reducer::ArrayAgg => parts.list(value),
             Reducer::PercentileDisc(None) | Reducer::PercentileCont(None) => Ok(null(ty)),

@@ -39,7 +39,7 @@ pub(super) fn order_of(plan: &Plan) -> &[SortKey] {
 }
 
 /// Whether a read would get the rows of `plan` in some order. A view's subqueries have none.
-fn is_sorted(plan: &Plan) -> bool {
+pub(super) fn is_sorted(plan: &Plan) -> bool {
     match plan {
         Plan::Sort { .. } => true,
         Plan::Aggregate { .. } => false,

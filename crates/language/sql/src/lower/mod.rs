@@ -8,6 +8,7 @@
 //! expression anywhere. [`Lowering::select`] chooses the rule for each operator.
 
 mod aggregates;
+mod as_of_ranges;
 mod block;
 mod clock;
 mod correlated;
@@ -15,6 +16,7 @@ mod first_rows;
 mod from;
 mod groups;
 mod inner;
+mod item_order;
 mod lookups;
 mod ordered;
 mod rank_bounds;
@@ -31,10 +33,10 @@ use sqlparser::ast;
 
 use self::block::Select;
 use self::rank_bounds::RankBounds;
-use crate::bind::{BoundView, Label, NOW, Named, bind_view};
+use crate::bind::{BoundView, Copies, Label, NOW, Named, all_expressions, bind_view};
 use crate::catalog::Names;
 use crate::compile::Bound;
-use crate::plan::{ColumnId, Computation, Computed, ComputedColumns, Plan, reads};
+use crate::plan::{ColumnId, Computed, ComputedColumns, Plan, reads};
 use crate::{Catalog, Expr, Operator, SqlError, Stream, Type, Value, View, effort, syntax};
 
 /// How many SELECTs may be in the midst of being lowered, one inside another.
@@ -69,6 +71,8 @@ struct Lowering<'a> {
     types: BTreeMap<ColumnId, Type>,
     next_column: ColumnId,
     ranks: RankBounds,
+    /// The columns of each [copy](Copies) that are read in any copy.
+    tie_breakers: BTreeSet<ColumnId>,
     /// A relation that the query reads. Rows that come from none are computed beside it.
     anchor: Option<Arc<Stream>>,
     inner: Vec<(Arc<View>, Bound)>,
@@ -103,9 +107,10 @@ pub(crate) fn lower_plan(
     is_new: bool,
 ) -> Result<Family> {
     let BoundView {
-        plan,
+        mut plan,
         outputs,
-        computed,
+        mut computed,
+        copies,
         labels,
         width,
         plain_views,
@@ -120,12 +125,15 @@ pub(crate) fn lower_plan(
         types: BTreeMap::new(),
         next_column: width,
         ranks: RankBounds::default(),
+        tie_breakers: BTreeSet::new(),
         anchor: None,
         inner: Vec::new(),
         depth: 0,
         work: 0,
     };
-    lowering.survey(&plan, &outputs, &computed)?;
+    lowering.order_items(&mut plan, &mut computed);
+    lowering.move_ranges(&mut plan);
+    lowering.survey(&plan, &outputs, &computed, &copies)?;
     lowering.computed = computed;
     let own = lowering.select(&plan, outputs)?;
     let own = lowering
@@ -140,22 +148,22 @@ pub(crate) fn lower_plan(
 
 impl Lowering<'_> {
     /// Notes what the rules need to know of the whole query.
-    fn survey(&mut self, plan: &Plan, outputs: &[Named], computed: &ComputedColumns) -> Result<()> {
+    fn survey(
+        &mut self,
+        plan: &Plan,
+        outputs: &[Named],
+        computed: &ComputedColumns,
+        copies: &Copies,
+    ) -> Result<()> {
         let plans = Vec::from_iter(computed.values().filter_map(Computed::plan).chain([plan]));
         let nodes = Vec::from_iter(plans.iter().flat_map(|plan| plan.nodes()));
-        let mut exprs = Vec::from_iter(outputs.iter().map(|output| &output.expr));
-        exprs.extend(nodes.iter().flat_map(|node| node.expressions()));
-        for column in computed.values() {
-            exprs.extend(column.args.iter().map(|(_, arg)| arg));
-            if let Computation::Subquery(_, quantifier) = &column.kind {
-                exprs.extend(quantifier.expressions());
-            }
-        }
-        let parts = exprs.into_iter().flat_map(Expr::nodes);
+        let values = outputs.iter().map(|output| &output.expr);
+        let parts = (values.clone().chain(all_expressions(plan, computed))).flat_map(Expr::nodes);
         self.types
             .extend(parts.filter_map(|it| Some((it.as_column()?, it.ty()))));
         if nodes.iter().any(|node| matches!(node, Plan::Window { .. })) {
-            plans.iter().for_each(|plan| self.ranks.find(plan));
+            self.ranks = RankBounds::of(&plans, copies);
+            self.tie_breakers = copies.read_in_any(plan, values, computed);
         }
         let streams = nodes.iter().filter_map(|node| match node {
             Plan::Scan { source, .. } => self.stream(source).ok(),

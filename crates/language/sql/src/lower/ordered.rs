@@ -8,10 +8,10 @@ use std::sync::Arc;
 
 use super::block::Select;
 use super::first_rows::partitioned;
-use super::{Lowering, Result};
+use super::{Lowering, Result, when};
 use crate::bind::{AggregateCall, Named};
 use crate::packing::Packing;
-use crate::plan::{FrameBound, Plan, Window};
+use crate::plan::{FrameBound, Plan, Window, WindowFunction};
 use crate::{Expr, Function, Ordering, Shape, SortKey, Type, Value, position_or_push, syntax};
 
 impl Lowering<'_> {
@@ -25,6 +25,7 @@ impl Lowering<'_> {
             self.check_unsorted(input, "a LIMIT, DISTINCT ON or window")?;
         }
         refuse_months(&window)?;
+        self.guard_arguments(&mut window);
         let read = self.reads(outputs.iter().map(|it| &it.expr));
         let mut block = self.block(input, &read | &self.reads(window.expressions()))?;
         for expr in window.expressions_mut() {
@@ -91,6 +92,19 @@ impl Lowering<'_> {
             output.expr = self.value(&mut block, &output.expr)?;
         }
         Ok(Select::bag(block, outputs))
+    }
+
+    /// Keeps an aggregate's arguments from failing on a row that its FILTER leaves out.
+    fn guard_arguments(&self, window: &mut Window) {
+        for (_, call) in &mut window.calls {
+            if let WindowFunction::Aggregate(measure) = &mut call.function
+                && let Some(filter) = &measure.filter
+            {
+                for arg in measure.args.iter_mut().filter(|it| self.may_fail(it)) {
+                    *arg = when(filter.clone(), arg.clone());
+                }
+            }
+        }
     }
 }
 

@@ -3,11 +3,19 @@
 //!
 //! The condition stays where it was. It is never true of NULL, so the rows that an outer join makes in
 //! place of those that the subquery no longer has are rejected too.
+//!
+//! So a bound may always be left unused, and it is wherever it could change an answer:
+//!
+//! - All the windows of a SELECT see the same rows, so only one of them may cut any.
+//! - A bounded `row_number()` breaks ties in another way than an [ordered](super::ordered) window does. No
+//!   other call of its window may show that, and nor may a [copy](Copies) of it that has no bound.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::bigint;
-use crate::plan::{ColumnId, JoinKind, Plan};
+use super::windows::sees_ties;
+use crate::bind::Copies;
+use crate::plan::{ColumnId, JoinKind, Plan, WindowFunction};
 use crate::{Comparison, Expr, Operator, Type, Value};
 
 /// For the column of a window function, the greatest value that is wanted, and how many rows are skipped.
@@ -18,8 +26,26 @@ pub(super) struct RankBounds(pub BTreeMap<ColumnId, (u64, u64)>);
 type Limits = BTreeMap<ColumnId, i64>;
 
 impl RankBounds {
-    pub fn find(&mut self, plan: &Plan) {
-        self.descend(plan, Limits::new());
+    /// The bounds to use in all the `plans` of one statement.
+    pub fn of(plans: &[&Plan], copies: &Copies) -> Self {
+        let (mut bounds, mut unbounded) = (Self::default(), BTreeSet::new());
+        for plan in plans {
+            bounds.descend(plan, Limits::new());
+        }
+        for node in plans.iter().flat_map(|plan| plan.nodes()) {
+            if let Plan::Window { window, .. } = node {
+                let numbers = (window.calls.iter())
+                    .filter(|(_, call)| call.function == WindowFunction::RowNumber);
+                unbounded.extend(
+                    numbers
+                        .map(|it| it.0)
+                        .filter(|id| !bounds.0.contains_key(id)),
+                );
+            }
+        }
+        let unusable = copies.twins(&unbounded);
+        bounds.0.retain(|id, _| !unusable.contains(id));
+        bounds
     }
 
     fn descend(&mut self, plan: &Plan, mut limits: Limits) {
@@ -36,15 +62,19 @@ impl RankBounds {
                 }
             }
             Plan::Window { input, window, .. } => {
-                for (id, _) in &window.calls {
-                    self.0.extend(
-                        limits
-                            .get(id)
-                            .map(|limit| (*id, ((*limit).max(0) as u64, 0))),
-                    );
-                }
+                let is_alone = window.calls.iter().filter(|it| sees_ties(&it.1)).count() == 1;
+                let bound = window.calls.iter().find_map(|(id, call)| {
+                    let can_cut = match call.function {
+                        WindowFunction::RowNumber => is_alone,
+                        WindowFunction::Rank | WindowFunction::DenseRank => true,
+                        _ => false,
+                    };
+                    let limit = *limits.get(id).filter(|_| can_cut)?;
+                    Some((*id, (limit.max(0) as u64, 0)))
+                });
+                self.0.extend(bound);
                 // A window sees all the rows of its SELECT.
-                if !matches!(**input, Plan::Window { .. }) {
+                if bound.is_some() || !matches!(**input, Plan::Window { .. }) {
                     limits.clear();
                 }
             }

@@ -6,12 +6,15 @@
 
 use std::collections::BTreeSet;
 
+use super::as_of_ranges::is_as_of;
 use super::block::Select;
 use super::first_rows::Request;
 use super::{Lowering, Result, is_same};
 use crate::RankFunction;
 use crate::bind::Named;
-use crate::plan::{ColumnId, FrameBound, Measure, Plan, Window, WindowCall, WindowFunction};
+use crate::plan::{
+    ColumnId, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
+};
 
 impl Lowering<'_> {
     /// `plan` starts with the windows of one SELECT, which all see the same rows.
@@ -62,7 +65,7 @@ impl Lowering<'_> {
             );
         }
         for window in &mut windows {
-            window.calls.retain(|(id, _)| read.contains(id));
+            self.drop_unread_calls(window, &read);
         }
         windows.retain(|window| !window.calls.is_empty());
         if windows.is_empty() {
@@ -94,6 +97,14 @@ impl Lowering<'_> {
             &read,
             outputs,
         )
+    }
+
+    fn drop_unread_calls(&self, window: &mut Window, read: &BTreeSet<ColumnId>) {
+        let is_read = window.calls.iter().any(|(id, _)| read.contains(id));
+        // Tied right rows are sorted by what is taken from them, so each copy must take the same.
+        window.calls.retain(|(id, call)| {
+            read.contains(id) || (is_read && is_as_of(call) && self.tie_breakers.contains(id))
+        });
     }
 
     fn whole_partitions(
@@ -176,9 +187,22 @@ fn of_partition<'c>(window: &Window, call: &'c WindowCall) -> Option<&'c Measure
         *bound == FrameBound::Unbounded
             || (window.order.is_empty() && *bound == FrameBound::Groups(0))
     };
-    let is_list = matches!(
-        measure.reducer,
-        crate::plan::Reducer::StringAgg | crate::plan::Reducer::ArrayAgg
-    );
-    (is_edge(&call.frame.start) && is_edge(&call.frame.end) && !is_list).then_some(measure)
+    (is_edge(&call.frame.start) && is_edge(&call.frame.end) && !is_list(measure)).then_some(measure)
+}
+
+pub(super) fn is_list(measure: &Measure) -> bool {
+    matches!(measure.reducer, Reducer::StringAgg | Reducer::ArrayAgg)
+}
+
+/// Whether the results of `call` can depend on the order of rows that its window leaves tied.
+pub(super) fn sees_ties(call: &WindowCall) -> bool {
+    use WindowFunction::{Aggregate, CumeDist, DenseRank, PercentRank, Rank};
+    let counts_rows = |bound| matches!(bound, &FrameBound::Rows(_));
+    match &call.function {
+        Rank | DenseRank | PercentRank | CumeDist => false,
+        Aggregate(measure) => {
+            is_list(measure) || counts_rows(&call.frame.start) || counts_rows(&call.frame.end)
+        }
+        _ => true,
+    }
 }

@@ -129,11 +129,8 @@ impl Planner<'_> {
             _ => return Err(SqlError::unsupported(call)),
         };
         args.iter().try_for_each(Expr::check_constants)?;
-        (args.iter().filter(|_| distinct)).try_for_each(|arg| arg.ty().require_order())?;
-        if distinct && !order.iter().all(|key| args.contains(&key.expr)) {
-            let message =
-                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
-            return Err(SqlError::new("42P10", message));
+        if distinct {
+            check_distinct(name, &args, &mut order)?;
         }
         match reducer {
             Reducer::Exact(_) | Reducer::Total { .. } => order.clear(),
@@ -167,8 +164,33 @@ impl Planner<'_> {
     }
 
     fn fraction(&mut self, written: &ast::Expr) -> Result<Option<f64>, SqlError> {
+        let ty = self.term_in(Clause::of_rows("percentile"), written)?.ty();
+        syntax::refuse([(
+            ty.and_then(Type::element).is_some(),
+            "an array of percentiles",
+        )])?;
         checked_fraction(self.constant(written, Type::Double, "percentile")?)
     }
+}
+
+/// Checks a call with DISTINCT, and gives its `order` the types of its arguments.
+fn check_distinct(name: &str, args: &[Expr], order: &mut [SortKey]) -> Result<(), SqlError> {
+    args.iter().try_for_each(|arg| arg.ty().require_order())?;
+    // These are computed from one value of each pair, so they cannot tell the pairs apart.
+    if is_of_pairs(name) && args.len() == 1 {
+        return Err(SqlError::unsupported(format_args!("{name} with DISTINCT")));
+    }
+    for key in order {
+        if name == "string_agg" && matches!(key.expr.ty(), Type::Char(_)) {
+            key.expr = key.expr.clone().cast(Type::Text);
+        }
+        if !args.contains(&key.expr) {
+            let message =
+                "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+            return Err(SqlError::new("42P10", message));
+        }
+    }
+    Ok(())
 }
 
 /// What computes the aggregate `name`, its typed arguments, and the type of its result.

@@ -287,11 +287,11 @@ impl Planner<'_> {
         if self.is_for_view && args.is_empty() {
             let ty = self.overloads(name)?[0].returns;
             syntax::refuse([(!ty.is_time(), &format!("the function {name} in a view"))])?;
-            return Ok(Some(
-                Expr::Column(crate::bind::NOW, Type::TimestampTz)
-                    .cast(ty)
-                    .into(),
-            ));
+            let clock = || Expr::Column(crate::bind::NOW, Type::TimestampTz).cast(ty);
+            return Ok(Some(Term::from(match name {
+                "current_version_time" => crate::SessionZone::UTC.bind(clock),
+                _ => clock(),
+            })));
         }
         let mut args = self.terms_in(self.block.clause, args)?;
         if let ("::name", [Term::Typed(value, _)]) = (name, &mut args[..]) {

@@ -44,6 +44,12 @@ pub(crate) fn has_grouping_sets(select: &ast::Select, order: &[ast::OrderByExpr]
                 || order.iter().any(found))
 }
 
+/// Whether `select` is one of the operands that this module makes, which alone have such names.
+pub(super) fn is_operand(select: &ast::Select) -> bool {
+    let first = select.projection.first();
+    matches!(first, Some(SelectItem::ExprWithAlias { alias, .. }) if alias.value == key_name(0))
+}
+
 impl Planner<'_> {
     /// The same query without grouping sets.
     pub(super) fn expand_grouping_sets(

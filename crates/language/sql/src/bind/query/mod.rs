@@ -9,6 +9,7 @@
 
 mod aggregates;
 mod as_of;
+mod copies;
 mod expressions;
 mod from;
 mod grouping;
@@ -28,6 +29,7 @@ use std::rc::Rc;
 
 use sqlparser::ast;
 
+pub(crate) use self::copies::{Copies, all_expressions};
 use self::grouping_sets::has_grouping_sets;
 use self::object_ids::Kind;
 pub(crate) use self::set_functions::returns_set;
@@ -72,7 +74,10 @@ pub(crate) fn bind_with_slots<'a>(
     for output in &mut outputs {
         output.expr = planner.printed(output.expr.clone())?;
     }
+    let values = outputs.iter().map(|output| &output.expr);
+    let tie_breakers = (planner.take_copies(&plan)).read_in_any(&plan, values, &planner.computed);
     Ok(Query {
+        tie_breakers,
         plan,
         columns: outputs.iter().map(Named::column).collect(),
         outputs: outputs.into_iter().map(|output| output.expr).collect(),
@@ -93,6 +98,7 @@ pub(crate) struct BoundView {
     pub width: usize,
     /// The ids of the plain views that it uses, in the order of their first uses.
     pub plain_views: Vec<u64>,
+    pub copies: Copies,
 }
 
 /// What a column was called in FROM, for EXPLAIN and for errors.
@@ -112,6 +118,7 @@ pub(crate) fn bind_view(
     };
     let Bound { plan, outputs, .. } = planner.query(query)?;
     Ok(BoundView {
+        copies: planner.take_copies(&plan),
         plan,
         outputs,
         computed: planner.computed,
@@ -154,6 +161,11 @@ struct Planner<'a> {
     enclosing: Vec<Block>,
     /// The WITH queries in scope, outermost first.
     with: Vec<WithQuery>,
+    copies: Copies,
+    /// How many parts that may have copies have been numbered.
+    parts: usize,
+    /// The part that is the FROM of the innermost grouping sets.
+    grouped_part: Option<usize>,
     /// The types of parameters, while they are being inferred. Otherwise there are none.
     parameters: Option<BTreeMap<usize, Rc<OnceCell<Type>>>>,
     /// Whether a select list is bound before WHERE, which is how PostgreSQL infers those types.
@@ -246,6 +258,8 @@ struct WithQuery {
     /// How many blocks enclose the definition, which are those whose columns it can see.
     blocks: usize,
     is_recursive: bool,
+    /// What its [copies](Copies) are known by.
+    part: usize,
 }
 
 impl<'a> Planner<'a> {
@@ -256,6 +270,9 @@ impl<'a> Planner<'a> {
             block: Block::default(),
             enclosing: Vec::new(),
             with: Vec::new(),
+            copies: Copies::default(),
+            parts: 0,
+            grouped_part: None,
             parameters: None,
             slots: None,
             binds_list_first: false,
@@ -304,7 +321,11 @@ impl<'a> Planner<'a> {
         let bound = match body {
             ast::SetExpr::Select(select) if has_grouping_sets(select, order) => {
                 let (select, order) = self.expand_grouping_sets(select, order)?;
-                return self.in_block(|planner| planner.select(&select, &order));
+                let part = self.new_part();
+                let outer = self.grouped_part.replace(part);
+                let bound = self.in_block(|planner| planner.select(&select, &order));
+                self.grouped_part = outer;
+                return bound;
             }
             ast::SetExpr::Select(select) => {
                 return self.in_block(|planner| planner.select(select, order));
@@ -335,14 +356,18 @@ impl<'a> Planner<'a> {
                 ControlFlow::<()>::Continue(())
             });
             self.charge(expressions / 4)?;
+            let part = self.new_part();
             self.with.push(WithQuery {
+                part,
                 name,
                 definition: Rc::new(definition.clone()),
                 blocks: self.enclosing.len() + 1,
                 is_recursive: with.recursive,
             });
-            let first_column = self.next_column;
+            let (first_column, relations) = (self.next_column, self.relations);
             self.with_query(self.with.len() - 1)?;
+            // That plan is dropped, so the statement reads no more for it.
+            self.relations = relations;
             if self.is_for_view {
                 drop(self.computed.split_off(&first_column));
             }
@@ -357,13 +382,16 @@ impl<'a> Planner<'a> {
             definition,
             blocks,
             is_recursive,
+            part,
             ..
         } = &later[0];
         syntax::refuse([(*is_recursive, "WITH RECURSIVE")])?;
         self.enclosing.push(std::mem::take(&mut self.block));
         let hidden = self.enclosing.split_off(*blocks);
         self.block = self.enclosing.pop().unwrap_or_default();
+        let first_column = self.next_column;
         let mut bound = self.query(&definition.query)?;
+        self.note_copy(*part, first_column, &bound.plan);
         self.enclosing.push(std::mem::take(&mut self.block));
         self.enclosing.extend(hidden);
         self.block = self.enclosing.pop().unwrap_or_default();

@@ -6,6 +6,7 @@ use std::mem::take;
 use sqlparser::ast::{self, SelectItem, SelectItemQualifiedWildcardKind};
 
 use super::grouping::Grouping;
+use super::grouping_sets::is_operand;
 use super::{Bound, Clause, Planner};
 use crate::bind::term::Term;
 use crate::bind::{Named, Scope, referred_output};
@@ -20,7 +21,11 @@ impl Planner<'_> {
         order: &[ast::OrderByExpr],
     ) -> Result<Bound, SqlError> {
         syntax::refuse_foreign_select_clauses(select)?;
+        let first_column = self.next_column;
         let (mut plan, scope) = self.from(&select.from)?;
+        if let Some(part) = self.grouped_part.filter(|_| is_operand(select)) {
+            self.note_copy(part, first_column, &plan);
+        }
         self.set_scope(scope);
         self.name_windows(&select.named_window)?;
         self.block.deferred_windows = self.binds_list_first.then(Vec::new);
