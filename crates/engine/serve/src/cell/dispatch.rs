@@ -225,11 +225,20 @@ impl Observer for Pass<'_> {
     fn wants(&self, most: usize) -> Vec<Want> {
         let watches = self.audience.directories.iter().flat_map(Directory::iter);
         let sought = watches.flat_map(|watch| watch.wants_of_new(self.local));
-        let wants = Vec::from_iter(sought.chain(self.followed.wants()).take(most + 1));
-        match wants.len() > most {
-            true => vec![Want::default()],
-            false => wants,
-        }
+        at_most(most, sought.chain(self.followed.wants()))
+    }
+
+    fn wants_at_any_score(&self, most: usize) -> Vec<Want> {
+        at_most(most, self.followed.wants_of_margins())
+    }
+}
+
+/// These wants, or else one for everything.
+fn at_most(most: usize, wants: impl Iterator<Item = Want>) -> Vec<Want> {
+    let wants = Vec::from_iter(wants.take(most + 1));
+    match wants.len() > most {
+        true => vec![Want::default()],
+        false => wants,
     }
 }
 

@@ -125,14 +125,22 @@ impl Followed {
 
     /// One for each group. It is for every entry if the group's key is not known.
     pub fn wants(&self) -> impl Iterator<Item = Want> {
-        self.groups.iter().map(|group| {
-            let key = group.key().filter(|_| !self.has_collided);
-            let values = key.into_iter().flat_map(|key| key.iter().cloned());
-            Want {
-                fixed: values.enumerate().collect(),
-                least: None,
-            }
-        })
+        self.groups.iter().map(|group| self.want(group))
+    }
+
+    /// The same for only those with margins. They have no floor, and no reminder for leaving a band.
+    pub fn wants_of_margins(&self) -> impl Iterator<Item = Want> {
+        let margined = self.groups.iter().filter(|it| it.margin().is_some());
+        margined.map(|group| self.want(group))
+    }
+
+    fn want(&self, group: &Group) -> Want {
+        let key = group.key().filter(|_| !self.has_collided);
+        let values = key.into_iter().flat_map(|key| key.iter().cloned());
+        Want {
+            fixed: values.enumerate().collect(),
+            least: None,
+        }
     }
 
     pub fn remove_spanning(&mut self, watch: WatchId, hash: u64) {

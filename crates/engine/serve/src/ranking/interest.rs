@@ -8,7 +8,7 @@ use skewproof_join::{Bounds, FactorRow, Reach, Reading};
 use skewproof_query::Value;
 
 use super::scorer::{band_top, greatest_top};
-use super::{Observer, Ranking, Scorer};
+use super::{Ranking, Scorer};
 
 /// Reading a block costs about as much as placing this many wants.
 const WANTS_A_BLOCK: usize = 16;
@@ -41,11 +41,11 @@ impl Interest {
     }
 }
 
-/// Adds the frozen ids that `observer` may want, under some rows of a side that are new or were empty.
-pub(super) fn add_ids_under_new_rows(
+/// Adds the frozen ids under some rows of a side that may be wanted. `wants` is told how many it may give.
+pub(super) fn add_wanted_ids(
     reading: Reading<'_>,
     (side, rows): (usize, Vec<FactorRow<'_>>),
-    observer: &impl Observer,
+    wants: impl FnOnce(usize) -> Vec<Want>,
     ids: &mut Vec<u32>,
 ) {
     let blocks = reading.segments_under(side, &rows);
@@ -53,7 +53,7 @@ pub(super) fn add_ids_under_new_rows(
         return;
     }
     let (mut named, mut interests) = (Set::default(), Map::<usize, Interest>::default());
-    for Want { fixed, least } in observer.wants(blocks * WANTS_A_BLOCK) {
+    for Want { fixed, least } in wants(blocks * WANTS_A_BLOCK) {
         match reading.reach_of(side, &fixed) {
             Reach::Row(number) => named.extend(number),
             Reach::Segments(all) => (all.into_iter())

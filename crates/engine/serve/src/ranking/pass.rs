@@ -35,7 +35,8 @@
 //! has asked for reminders is told of it. A fall that nobody follows costs only the prefilter.
 //!
 //! An entry that freezes or thaws vanishes under one id and is new under another. Frozen entries are
-//! costly to visit, so in (2) a block of them is passed over if no ceiling in it could matter.
+//! costly to visit, so in (2) a block of them is passed over if no ceiling in it could matter,
+//! and it has no entry that is wanted at any score.
 
 use std::cell::LazyCell;
 use std::ops::Range;
@@ -47,7 +48,7 @@ use skewproof_join::{
 use skewproof_query::Function;
 
 use super::extremes::Extremes;
-use super::interest::{Want, add_ids_that_may_matter, add_ids_under_new_rows};
+use super::interest::{Want, add_ids_that_may_matter, add_wanted_ids};
 use super::reminders::{Agenda, Reminders};
 use super::scorer::band_top;
 use super::{Ranked, Ranking, Scales, Scorer};
@@ -76,8 +77,14 @@ pub trait Observer {
     /// Whether it could want an entry under this key that had just come to have this score.
     fn may_want(&self, key: HeavyKey<'_>, ranking: Ranking, score: f64) -> bool;
 
-    /// It wants no entry whose ceiling is under this, unless it has asked for a reminder.
+    /// It wants no entry whose ceiling is under this, unless it has asked for a reminder or
+    /// [wants it at any score](Self::wants_at_any_score).
     fn least_wanted(&self, ranking: Ranking) -> f64;
+
+    /// At most `most` wants, which cover every entry whose growth matters however low its ceiling is.
+    fn wants_at_any_score(&self, _most: usize) -> Vec<Want> {
+        Vec::new()
+    }
 
     /// At most `most` wants, which cover every entry that it must be shown if it appears.
     fn wants(&self, _most: usize) -> Vec<Want> {
@@ -258,8 +265,14 @@ impl ChangeFilter {
             (scaled.iter()).any(|(it, least)| it.block_bound(bounds, side, share) >= *least)
         };
         new.frozen_ids_under(side, &needed, |_, _| true, |_, id| ids.push(id));
-        add_ids_under_new_rows(new, (side, fresh), observer, ids);
+        add_wanted_ids(new, (side, fresh), |most| observer.wants(most), ids);
         add_ids_that_may_matter(new, (side, &risen), may_matter, ids);
+        add_wanted_ids(
+            new,
+            (side, risen),
+            |most| observer.wants_at_any_score(most),
+            ids,
+        );
     }
 
     /// Once each, the ids that the changes to heavy keys between two versions call for. A key that

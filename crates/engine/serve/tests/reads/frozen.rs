@@ -92,3 +92,37 @@ fn a_new_machine_reads_only_the_segments_that_some_subscription_could_want() {
     assert!((1..SEGMENTS as usize / 2).contains(&reads), "{reads}");
     assert!(reads_for_a_new_machine(true) > 0);
 }
+
+/// Near ties get margins, so the gateway trusts their parts' ceilings however small those are.
+#[test]
+fn a_near_tie_takes_the_lead_by_small_parts_that_are_frozen() {
+    const GROUPS: i64 = 400;
+    const LEADERS: i64 = 100;
+    let mut world = World::new(
+        "SELECT g, k, sum(x) AS total FROM a JOIN b ON a.t = b.t JOIN c ON g = c.cg GROUP BY g, k",
+    );
+    world.scatter_groups();
+    let ints = |all: &[i64]| Vec::from_iter(all.iter().copied().map(Value::Int));
+    let events = || Vec::from_iter((0..GROUPS).map(|g| ints(&[g, 0])));
+    world.insert("b", (0..=32).map(|t| ints(&[t, 0, 0])).collect());
+    world.insert("c", events());
+    for g in 0..GROUPS {
+        let large = record(1, g, 0, 100_000 + if g < LEADERS { 50 } else { 0 });
+        let small = (1..=32).map(|t| record(1, g, t, 10));
+        world.insert("a", small.chain([large]).collect());
+    }
+    for cell in &mut world.grid.cells {
+        cell.use_shelf(Arc::new(MemoryShelf));
+        cell.begin_freezing(1.0);
+        cell.freeze(usize::MAX);
+    }
+    let mut reader = world.subscribe("SELECT g, total FROM v ORDER BY total DESC, g LIMIT 1");
+    (0..10).for_each(|_| world.publish());
+    for round in 1..=8 {
+        world.insert("c", events());
+        world.publish();
+        world.insert("a", vec![record(1, GROUPS - round, 0, 50 + round)]);
+        world.publish();
+        assert_eq!(reader.read(), world.expected(&reader.sql), "{round}");
+    }
+}
