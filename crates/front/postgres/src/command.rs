@@ -549,11 +549,18 @@ fn copy_format(
     Ok(format)
 }
 
+/// COPY writes its text for NULL once for each column of a row, and no pool counts that.
+const MAX_NULL_BYTES: usize = 1024;
+
 /// Refuses, as PostgreSQL does, a delimiter or a NULL that could not be told from the data around it.
 fn check_separators(format: &CopyFormat) -> Result<(), SqlError> {
     let usual = if format.csv { ',' } else { '\t' };
     let delimiter = format.delimiter.unwrap_or(usual);
     let null = (format.null.as_deref()).unwrap_or(if format.csv { "" } else { "\\N" });
+    if null.len() > MAX_NULL_BYTES {
+        let why = format!("COPY null representation cannot be longer than {MAX_NULL_BYTES} bytes");
+        return Err(SqlError::new("54000", why));
+    }
     let is_reserved = |it| matches!(it, '\n' | '\r') || (format.csv && it == '"');
     let is_escape = !format.csv && matches!(delimiter, '\\' | '.' | 'a'..='z' | '0'..='9');
     let why = if is_reserved(delimiter) || is_escape {

@@ -13,25 +13,22 @@ pub(crate) struct ListedCursor {
     /// Whether it was declared WITH HOLD.
     pub is_holdable: bool,
     pub created_micros: i64,
-    number: u64,
 }
 
 /// Clones share one list.
 #[derive(Clone, Default)]
 pub(crate) struct CursorList {
     all: Arc<Mutex<Vec<Weak<ListedCursor>>>>,
-    /// The number of the last cursor. A clone has its own, so a savepoint takes it back.
+    /// The number of the last cursor or portal. A clone has its own, so a savepoint takes it back.
     declared: u64,
 }
 
 impl CursorList {
     pub fn add(&mut self, name: String, is_holdable: bool) -> Arc<ListedCursor> {
-        self.declared += 1;
         let cursor = Arc::new(ListedCursor {
             name,
             is_holdable,
             created_micros: micros_since_epoch(SystemTime::now()),
-            number: self.declared,
         });
         let mut all = lock(&self.all);
         all.retain(|it| it.strong_count() > 0);
@@ -39,9 +36,15 @@ impl CursorList {
         cursor
     }
 
-    /// Whether a cursor of the open transaction was declared after the savepoint that has been restored.
-    pub fn is_undone(&self, cursor: &ListedCursor) -> bool {
-        cursor.number > self.declared
+    /// The number for a new cursor or portal, listed or not.
+    pub fn next_number(&mut self) -> u64 {
+        self.declared += 1;
+        self.declared
+    }
+
+    /// Whether the one with this number was opened after the savepoint that has been restored.
+    pub fn is_undone(&self, number: u64) -> bool {
+        number > self.declared
     }
 
     pub fn each<T>(&self, describe: impl Fn(Arc<ListedCursor>) -> T) -> Vec<T> {

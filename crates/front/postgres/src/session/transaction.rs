@@ -184,6 +184,11 @@ impl Session {
                 changes.roll_back_to(&savepoint.changes)?;
                 self.settings = savepoint.settings.clone();
                 (transaction.read_only, transaction.failed) = (savepoint.read_only, false);
+                if !transaction.holds_a_version() {
+                    // Later reads pass the version that it held, so it must never come back to that.
+                    transaction.reading =
+                        Reading::of_transaction(&self.client).started_with(&transaction.reading);
+                }
                 Ok("ROLLBACK")
             }
         }

@@ -16,6 +16,7 @@ use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration};
 use skewproof_query::{SessionZone, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};
+use tokio::time::Instant;
 
 use super::extended::Named;
 use super::frontend::{Formats, Message};
@@ -37,6 +38,8 @@ use crate::{ResultSet, tree_size};
 const CLIENT_CHECK_DELAY: Duration = Duration::from_secs(1);
 /// How long a connection that is being closed has to take the reason.
 const FAREWELL_LIMIT: Duration = Duration::from_secs(1);
+/// How long a pipeline or a string may go from one statement to the next without giving up its thread.
+const TURN: Duration = Duration::from_millis(5);
 /// The settings whose changes a client is told of. A pool passes them on to the sessions that it lends.
 const REPORTED: [&str; 3] = ["application_name", INTERVAL_STYLE, TIME_ZONE];
 
@@ -57,6 +60,8 @@ pub(super) struct Connection {
     reported: [Option<String>; REPORTED.len()],
     /// Whether the running string's changes have been committed before its end, for a read's sake.
     has_committed_early: bool,
+    /// When it last offered its thread to other connections.
+    yielded_at: Instant,
 }
 
 pub(super) async fn run(
@@ -108,6 +113,7 @@ pub(super) async fn run(
         tree: None,
         reported: Default::default(),
         has_committed_early: false,
+        yielded_at: Instant::now(),
     };
     let mut reason = tokio::select! {
         biased;
@@ -186,6 +192,7 @@ impl Connection {
                 (skipping, self.has_committed_early) = (false, false);
                 self.ready().await?;
             }
+            self.take_turns().await;
         }
     }
 
@@ -216,7 +223,16 @@ impl Connection {
         }
     }
 
+    /// Buffered statements may await nothing, and this thread may be the one that polls every socket.
+    async fn take_turns(&mut self) {
+        if self.yielded_at.elapsed() > TURN {
+            tokio::task::yield_now().await;
+            self.yielded_at = Instant::now();
+        }
+    }
+
     async fn carry_out(&mut self, message: Message) -> Result<(), Failure> {
+        self.start_queries_before(&message).await;
         self.make_room_for(&message).await?;
         match message {
             Message::Query(sql) => self.query(&sql).await?,
@@ -241,6 +257,11 @@ impl Connection {
             }
             other => self.named.tree_bytes(other),
         };
+        self.make_room(bytes).await
+    }
+
+    /// Waits until the gateway has room for a tree of this size.
+    pub async fn make_room(&mut self, bytes: usize) -> Result<(), SqlError> {
         let waiting = self.trees.wait_for(bytes);
         self.tree = Some(match self.session.settings.statement_timeout() {
             Some(limit) => {
@@ -319,6 +340,9 @@ impl Connection {
             }
             self.deliver(outcome).await?;
             self.end_statement();
+            if !commands.is_empty() {
+                self.take_turns().await;
+            }
         }
         Ok(())
     }

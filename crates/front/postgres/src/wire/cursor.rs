@@ -34,7 +34,8 @@ impl Connection {
                 };
                 let memory = self.texts.wait_for(name.len()).await?;
                 let listed = self.session.settings.cursors.add(name, is_holdable);
-                self.named.open_cursor(listed, table, memory)?;
+                let number = self.session.settings.cursors.next_number();
+                self.named.open_cursor(listed, number, table, memory)?;
                 "DECLARE CURSOR"
             }
             CursorCommand::Fetch { name, count } => {

@@ -69,6 +69,8 @@ struct Prepared {
 }
 
 struct Portal {
+    /// From [`CursorList::next_number`].
+    number: u64,
     /// The length of the statement, of the portal's name and of its parameters.
     sql_bytes: usize,
     /// The memory that its command takes while it runs.
@@ -94,6 +96,8 @@ enum Progress {
         /// The first word of its command's tag.
         verb: &'static str,
     },
+    /// Has failed before its rows were asked for. The client hears of that when it asks.
+    Failed(SqlError),
     Finished,
 }
 
@@ -112,9 +116,8 @@ impl Named {
 
     /// Closes the cursors that a ROLLBACK TO has undone, since their rows may show undone writes.
     pub fn close_undone_cursors(&mut self, list: &CursorList) {
-        self.portals.retain(|_, portal| {
-            portal.is_held || !portal.listed.as_ref().is_some_and(|it| list.is_undone(it))
-        });
+        self.portals
+            .retain(|_, portal| portal.is_held || !list.is_undone(portal.number));
     }
 
     /// Closes those that end with their transaction, however that ends.
@@ -156,6 +159,7 @@ impl Named {
     pub fn open_cursor(
         &mut self,
         listed: Arc<ListedCursor>,
+        number: u64,
         table: ResultSet,
         memory: Claim,
     ) -> Result<(), SqlError> {
@@ -167,6 +171,7 @@ impl Named {
             ));
         }
         let portal = Portal {
+            number,
             sql_bytes: name.len(),
             tree_bytes: 0,
             memory,
@@ -201,6 +206,7 @@ impl Named {
             .map(|portal| &mut portal.progress)
         {
             Some(Progress::Rows { table, sent, .. }) => Ok((table, sent)),
+            Some(Progress::Failed(error)) => Err(error.clone()),
             _ => Err(no_cursor(name)),
         }
     }
@@ -374,20 +380,23 @@ impl Connection {
         if (0..given).any(unreadable) || prepared.repeated.iter().any(is_untyped) {
             prepared.settle_types(&self.session).await?;
         }
+        let mut decoded_bytes = 0;
         let parameters = (0..given).map(|at| {
             let binary = bind.argument_formats.is_binary(at);
-            prepared.read(at, bind.arguments[at].as_deref(), binary)
+            let parameter = prepared.read(at, bind.arguments[at].as_deref(), binary)?;
+            decoded_bytes += parameter.text.as_ref().map_or(0, |it| it.len());
+            values::check_decoded(decoded_bytes).map(|()| parameter)
         });
         let parameters = parameters.collect::<Result<Vec<_>, _>>()?;
         // A definition uses none, so that it cannot come to depend on one.
         let values = parameter::values(&parameters[..prepared.uses.len()]);
         let bound = prepared.parsed.bind(parameters, &self.session)?;
-        let arguments = bind.arguments.iter().flatten();
-        let own_bytes = bind.portal.len() + arguments.map(|value| value.len()).sum::<usize>();
+        let own_bytes = bind.portal.len() + decoded_bytes;
         let kept_bytes = ENTRY_BYTES + own_bytes + given * size_of::<Parameter>();
         let expected = prepared.expected.clone();
         prepared.is_spent = given == 0 && prepared.sql_bytes > LARGE_STATEMENT_BYTES;
         let portal = Portal {
+            number: self.session.settings.cursors.next_number(),
             sql_bytes: prepared.sql_bytes + own_bytes,
             statement_memory: Some(prepared.memory.clone()),
             tree_bytes: self.release_tree_bytes(),
@@ -472,6 +481,36 @@ impl Connection {
         Ok(())
     }
 
+    /// A portal's rows are those of the moment at which it was bound. So its query may wait only
+    /// until another command is about to run, or the client is told that its transaction is idle.
+    pub async fn start_queries_before(&mut self, message: &Message) {
+        let own = match message {
+            Message::Execute { portal, .. } => Some(portal),
+            Message::Query(_) => None,
+            Message::Sync if self.session.transaction.is_some() => None,
+            _ => return,
+        };
+        let waiting = self.named.portals.iter().filter(|(name, portal)| {
+            Some(*name) != own
+                && matches!(&portal.progress, Progress::Waiting(bound, _) if bound.is_select())
+        });
+        let mut waiting =
+            Vec::from_iter(waiting.map(|(name, it)| (it.number, name.clone(), it.tree_bytes)));
+        waiting.sort_unstable();
+        for (_, name, tree_bytes) in waiting {
+            let starting = async {
+                self.make_room(tree_bytes).await?;
+                self.start(&name).await
+            };
+            if let Err(error) = Box::pin(starting).await
+                && let Some(portal) = self.named.portals.get_mut(&name)
+            {
+                portal.progress = Progress::Failed(error);
+            }
+            self.release_tree_bytes();
+        }
+    }
+
     async fn describe_portal(&mut self, name: &str) -> Result<Option<Vec<Column>>, SqlError> {
         // An Execute almost always follows, so running a query now saves planning it twice.
         self.start_query(name).await?;
@@ -481,6 +520,7 @@ impl Connection {
                 self.describe_command(command, values).await
             }
             Progress::Rows { table, .. } => Ok(Some(table.columns.clone())),
+            Progress::Failed(error) => Err(error.clone()),
             Progress::Finished => Ok(None),
         }
     }
@@ -490,6 +530,7 @@ impl Connection {
         let portal = self.named.portal(name)?;
         let (command, values) = match std::mem::replace(&mut portal.progress, Progress::Finished) {
             Progress::Waiting(bound, values) => (bound.into_command()?, values),
+            Progress::Failed(error) => return Err(error),
             started => {
                 portal.progress = started;
                 return Ok(None);

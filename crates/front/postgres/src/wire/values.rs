@@ -301,18 +301,28 @@ fn binary_to_text(oid: u32, mut bytes: &[u8]) -> Result<String, SqlError> {
         (oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME | oid::UNKNOWN, _) => {
             return utf8(bytes);
         }
-        _ if is_array(oid) => read_array(bytes).ok_or_else(|| unreadable(oid))?,
+        _ if is_array(oid) => read_array(bytes).ok_or_else(|| unreadable(oid))??,
         _ => return Err(unreadable(oid)),
     };
     Ok(value.to_string())
+}
+
+/// Refuses parameters whose texts have grown to `bytes`. Ten bytes of a binary NUMERIC can be 160 KB of digits.
+pub(super) fn check_decoded(bytes: usize) -> Result<(), SqlError> {
+    const MAX_MIB: usize = 32;
+    if bytes > MAX_MIB << 20 {
+        let message = format!("a statement's parameters may take {MAX_MIB} MiB as text");
+        return Err(SqlError::new("54000", message));
+    }
+    Ok(())
 }
 
 fn is_array(oid: u32) -> bool {
     matches!(declared_type(oid), Some(Type::Array(_)))
 }
 
-/// A one-dimensional array, with each item as its text.
-fn read_array(mut bytes: &[u8]) -> Option<Value> {
+/// A one-dimensional array, with each item as its text. `None` if it is malformed.
+fn read_array(mut bytes: &[u8]) -> Option<Result<Value, SqlError>> {
     let mut field = || bytes.try_get_u32().ok();
     let (dimensions, _, element) = (field()?, field()?, field().filter(|&oid| !is_array(oid))?);
     let (length, 1) = (match dimensions {
@@ -322,18 +332,20 @@ fn read_array(mut bytes: &[u8]) -> Option<Value> {
     }) else {
         return None;
     };
-    let items = (0..length).map(|_| {
+    let (mut items, mut text_bytes) = (Vec::new(), 0);
+    for _ in 0..length {
         let Ok(size) = usize::try_from(bytes.try_get_i32().ok()?) else {
-            return Some(Value::Null);
+            items.push(Value::Null);
+            continue;
         };
-        Some(
-            binary_to_text(element, bytes.split_off(..size)?)
-                .ok()?
-                .as_str()
-                .into(),
-        )
-    });
-    items.collect::<Option<_>>().map(Value::Array)
+        let text = binary_to_text(element, bytes.split_off(..size)?).ok()?;
+        text_bytes += text.len();
+        if let Err(error) = check_decoded(text_bytes) {
+            return Some(Err(error));
+        }
+        items.push(text.as_str().into());
+    }
+    Some(Ok(Value::Array(items.into_iter().collect())))
 }
 
 fn unreadable(oid: u32) -> SqlError {
