@@ -415,9 +415,12 @@ impl Client {
     /// The caller has read back a marker.
     async fn read_newest(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
         let deadline = Instant::now() + timing::READ_DEADLINE;
-        let mut backoff = Backoff::default();
+        // A read that outlasts so many versions for want of memory would outlast the next too.
+        const MAX_VERSIONS_GIVEN_UP: u32 = 3;
+        let (mut backoff, mut given_up) = (Backoff::default(), 0);
         loop {
-            match self.pin_for(read).await?.try_read(read).await {
+            let snapshot = self.pin_for(read).await?;
+            match snapshot.try_read(read).await {
                 Ok(rows) => return Ok(rows),
                 Err(ReadError::Sql(error)) => return Err(error),
                 Err(ReadError::Unavailable(Unavailable(why))) if Instant::now() > deadline => {
@@ -425,6 +428,13 @@ impl Client {
                 }
                 Err(ReadError::Unavailable(_)) => {}
             }
+            if let Err(error) = snapshot.check_not_given_up() {
+                given_up += 1;
+                if given_up == MAX_VERSIONS_GIVEN_UP {
+                    return Err(error);
+                }
+            }
+            drop(snapshot);
             backoff.pause().await;
             self.fresh_state().await?;
         }

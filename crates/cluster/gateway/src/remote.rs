@@ -280,15 +280,24 @@ impl RemoteCells<'_> {
                 (asked.other_copy).filter(|_| is_standing || !asked.request.continues_scan())?;
             let request = (!is_standing).then(|| (other.id, asked.request.clone()));
             let call = self.call(version, Vec::from_iter(request));
-            calls.push((asked.place, self.address(other.worker)?.clone(), call));
+            calls.push((
+                asked.place,
+                other.worker,
+                self.address(other.worker)?.clone(),
+                call,
+            ));
             changes.push((asked.cell, other.id));
         }
-        let endpoint = self.remote.endpoint.clone();
-        let ask = move |(place, address, call): (usize, Address, Call)| {
-            let endpoint = endpoint.clone();
+        let (endpoint, control) = (self.remote.endpoint.clone(), self.remote.control.clone());
+        let ask = move |(place, worker, address, call): (usize, WorkerId, Address, Call)| {
+            let (endpoint, control) = (endpoint.clone(), control.clone());
             async move {
-                let reply = endpoint.call(&address, call, timing::READ_DEADLINE).await;
-                let response = responses_in(Some(reply), usize::from(!is_standing))?.pop();
+                let reply = tokio::select! {
+                    biased;
+                    reply = endpoint.call(&address, call, timing::READ_DEADLINE) => Some(reply),
+                    _ = control.until(|state| !state.layout.workers.contains_key(&worker)) => None,
+                };
+                let response = responses_in(reply, usize::from(!is_standing))?.pop();
                 if is_standing {
                     // Both copies may only just have got the version, and this one had less to do.
                     sleep(patience / 2).await;

@@ -140,7 +140,11 @@ impl Snapshot {
         let memory = ReadMemory::new(client.0.memory.clone());
         let rows = match read {
             Read::Export(_, outlet) if is_export(&rows) => {
-                outlet.export(&rows, &cells, &memory).await?
+                let outcome = outlet.export(&rows, &cells, &memory).await;
+                if matches!(&outcome, Err(ReadError::Sql(error)) if error.code == "40001") {
+                    self.check_not_given_up()?;
+                }
+                outcome?
             }
             Read::Rows(_) | Read::Export(..) => {
                 skewproof_serve::select(&rows, &cells, &memory).await?
@@ -164,19 +168,24 @@ impl Snapshot {
         })
     }
 
+    pub(super) fn check_not_given_up(&self) -> Result<(), SqlError> {
+        if self.pin.is_too_old() {
+            let message = format!(
+                "snapshot too old: version {} was given up, because reads and open transactions held too much memory",
+                self.version()
+            );
+            return Err(SqlError::new("72000", message));
+        }
+        Ok(())
+    }
+
     pub(super) async fn with_retries<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, SqlError>
     where
         F: Future<Output = Result<T, ReadError>>,
     {
         let (mut refusals, deadline) = (0, Instant::now() + timing::READ_DEADLINE);
         loop {
-            if self.pin.is_too_old() {
-                let message = format!(
-                    "snapshot too old: version {} was given up, because open transactions held too much memory",
-                    self.version()
-                );
-                return Err(SqlError::new("72000", message));
-            }
+            self.check_not_given_up()?;
             let started = Instant::now();
             let why = match attempt().await {
                 Ok(answer) => return Ok(answer),

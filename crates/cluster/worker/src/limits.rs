@@ -108,11 +108,14 @@ pub fn large<V>(mut views: Vec<(V, u64)>, limit: u64) -> impl Iterator<Item = V>
 }
 
 /// The newest version that must no longer be pinned, or 0. `held` is the memory that only old versions
-/// need, out of `all_bytes`. They never take the last fifth of the limit, so that they are let go
-/// before any input is refused.
+/// need, out of `all_bytes`. They leave the last fifth of the limit, or half of what is free if that is less.
+/// So they are let go before any input is refused, and yet a nearly full worker can finish a slow read.
 pub fn too_old(held: &BTreeMap<Version, u64>, all_bytes: u64, limit: Option<u64>) -> Version {
     let live = all_bytes.saturating_sub(held.values().sum());
-    let room = limit.map_or(u64::MAX, |limit| (limit - limit / 5).saturating_sub(live));
+    let room = limit.map_or(u64::MAX, |limit| {
+        let free = limit.saturating_sub(live);
+        free - (limit / 5).min(free / 2)
+    });
     let (budget, mut used) = (room.min(HELD_BASE_BYTES + 2 * live), 0);
     let over = held.iter().rev().find(|(_, bytes)| {
         used += **bytes;
@@ -184,6 +187,13 @@ mod tests {
         assert_eq!(too_old(&held, 4 * GIB, None), 10);
         assert_eq!(too_old(&held, 5 * GIB, Some(4 * GIB)), 20);
         assert_eq!(too_old(&held, 5 * GIB, Some(0)), 30);
+    }
+
+    #[test]
+    fn a_nearly_full_worker_keeps_old_versions_in_half_of_what_is_free() {
+        let held = BTreeMap::from([(10, 40), (20, 40)]);
+        assert_eq!(too_old(&held, 840 + 80, Some(1000)), 0);
+        assert_eq!(too_old(&held, 900 + 80, Some(1000)), 10);
     }
 
     #[test]
