@@ -500,7 +500,7 @@ impl Hosted {
         let allowance = self.allowance.clone();
         Ok(Some(Sliced::new(move || {
             let Contents { cell, freezer, .. } = &mut *contents;
-            let freeze = |cell: &mut Cell| freezer.end_task(cell, allowance);
+            let freeze = |cell: &mut Cell| freezer.end_task(cell, allowance.clone());
             let done = apply(
                 cell,
                 (from, is_urgent),
@@ -668,7 +668,7 @@ fn apply(
     sections: &[Section],
     gained: Vec<Repartition>,
     resync: Option<Box<Resync>>,
-    freeze: impl FnOnce(&mut Cell),
+    mut freeze: impl FnMut(&mut Cell),
 ) -> anyhow::Result<Done> {
     // All history has arrived by `from`. Sealing the version before again makes it exact, so the views
     // that read this one can be told what has changed since. But a cell that is resynced may have
@@ -677,7 +677,7 @@ fn apply(
     let view = cell.program().view().id;
     let needs_baseline = cut.hold.stride.before(cut.version, view) == baseline && resync.is_none();
     if let Some(resync) = resync {
-        resync.finish(cell);
+        resync.finish(cell, &mut freeze)?;
     }
     if cut.version >= from {
         cell.end_history();

@@ -29,6 +29,9 @@ use skewproof_transfer::Loading;
 
 /// How many stored pages are subtracted with each version or load, which takes a few milliseconds.
 const PAGES_AT_ONCE: usize = 8;
+/// The difference is inserted in steps that each add about this much memory, and have at most this many rows.
+const STEP_BYTES: usize = 1 << 20;
+const MAX_STRIDE: usize = 128;
 
 pub struct Resync {
     pub grid: GridId,
@@ -97,12 +100,34 @@ impl Resync {
         (std::iter::from_fn(next).take(pages)).for_each(|inputs| self.netting.subtract(&inputs));
     }
 
-    /// Inserts the difference into `cell`.
-    pub fn finish(mut self, cell: &mut Cell) {
+    /// Inserts the difference into `cell`. Each row thaws the frozen ones that it joins with, and after
+    /// a recovery that is all of them. So a cell with frozen rows gets a few at a time, and may `freeze` in between.
+    pub fn finish(
+        mut self,
+        cell: &mut Cell,
+        mut freeze: impl FnMut(&mut Cell),
+    ) -> anyhow::Result<()> {
         assert!(self.stored.is_some(), "a grid takes over after it is born");
         self.subtract(usize::MAX);
-        for inputs in self.netting.rest() {
-            cell.insert(&inputs);
+        let mut stride = 1;
+        for inputs in self.netting.rest().filter(|it| !it.is_empty()) {
+            if cell.frozen_size().segments == 0 {
+                cell.insert(&inputs);
+                freeze(cell);
+                continue;
+            }
+            let mut rows = 0..inputs.len() as u32;
+            while !rows.is_empty() {
+                let (mut part, before) = (Vec::new(), cell.hot_bytes());
+                inputs.encode(&Vec::from_iter(rows.by_ref().take(stride)), &mut part);
+                cell.insert(&self.program.decode(inputs.alias(), &part)?);
+                stride = match cell.hot_bytes().saturating_sub(before) {
+                    ..STEP_BYTES => MAX_STRIDE.min(2 * stride),
+                    _ => stride.div_ceil(2),
+                };
+                freeze(cell);
+            }
         }
+        Ok(())
     }
 }

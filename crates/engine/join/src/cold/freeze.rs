@@ -22,6 +22,8 @@ use crate::storage::{NO_ROW, RowSet, STRIDE};
 pub(super) const MAX_SEGMENT_ROWS: usize = 2 << 20;
 /// Looking over this many rows costs about as much as packing one.
 const GLANCES_A_ROW: usize = 8;
+/// Melting adds at most one part in this many to the hot rows.
+const MELTED_DIVISOR: usize = 8;
 
 pub(super) struct Round {
     pub quiet: Quiet,
@@ -93,7 +95,7 @@ impl Cell {
         // Rows of one age may be many, and a table may have more than its share of the oldest.
         let most_rows = (largest.unwrap_or(0) as f64 * share * 1.25).ceil() as usize;
         let most_rows = most_rows.min(MAX_SEGMENT_ROWS);
-        let melted_rows = (most_rows / 2).min(largest.unwrap_or(0).div_ceil(8));
+        let melted_rows = (most_rows / 2).min(largest.unwrap_or(0).div_ceil(MELTED_DIVISOR));
         let quiet = Quiet::new(self, start, share);
         (self.cold_mut().tiers.iter_mut().flatten()).for_each(Tier::review);
         self.cold_mut().round = Some(Round {
@@ -103,6 +105,31 @@ impl Cell {
             melted_rows,
             stage: Stage::Melt(melted_rows),
         });
+    }
+
+    /// Thaws what is left of each table's sparsest segment, so that its space is freed although no
+    /// round may begin. That takes memory, so it waits until the last such segment has gone, and
+    /// leaves one whose rows are many beside the hot ones.
+    pub(super) fn reclaim(&mut self) {
+        if self.cold.is_none() || self.is_freezing() {
+            return;
+        }
+        for table in Vec::from_iter(self.tables_that_freeze()) {
+            let sizes = self
+                .tier(table)
+                .segments
+                .iter()
+                .map(|it| (it.liveness.live, it.rows));
+            let sparse = sizes.filter(|(live, rows)| live * 2 < *rows);
+            let mut left = sparse.map(|(live, _)| live as usize).min().unwrap_or(0);
+            if left * MELTED_DIVISOR > self.numbered(table).kept_rows() {
+                continue;
+            }
+            while let Some(rows @ 1..) = self.melt(table, left, 0) {
+                left = left.saturating_sub(rows);
+                skewproof_slice::spend(rows);
+            }
+        }
     }
 
     /// Whether a round has begun and not ended.

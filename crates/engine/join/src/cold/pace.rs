@@ -101,6 +101,7 @@ impl Freezer {
             shelf,
         }) = allowance
         else {
+            cell.reclaim();
             return cell.freeze(LEAST_EFFORT);
         };
         let bytes = cell.hot_bytes();

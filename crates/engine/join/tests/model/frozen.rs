@@ -292,3 +292,20 @@ fn a_block_is_bounded_by_the_counts_of_the_side_rows_that_its_segment_has() {
     assert_eq!(share_after(50, TASKS..TASKS + 500, 8), Some(0.125));
     assert_eq!(share_after(51, 0..500, 3), Some(0.5));
 }
+
+#[test]
+fn a_cell_that_may_freeze_no_more_still_frees_its_sparse_segments() {
+    let mut cells = twins(&Disk::default());
+    let (before, mut freezer) = (cells[0].frozen_size(), skewproof_join::Freezer::default());
+    for cell in &mut cells {
+        cell.insert(&inputs(cell, 1, 1000..TASKS));
+    }
+    for version in 50..60 {
+        freezer.end_task(&mut cells[0], None);
+        cells[0].seal(version);
+        cells[0].retain(version, &[]);
+    }
+    assert!(cells[0].frozen_size().bytes < before.bytes / 2);
+    let [reclaimed, plain] = cells.map(|mut cell| answer(&mut cell, 60));
+    assert!(reclaimed == plain);
+}
