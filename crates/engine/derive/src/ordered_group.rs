@@ -149,6 +149,7 @@ impl OrderedGroup {
             });
             for [earlier, later] in survey.run.rows[rows.clone()].iter().map(|it| it.copies) {
                 for copy in 0..earlier.max(later).min(MAX_COPIES) {
+                    skewproof_slice::spend(1);
                     let old = (copy < earlier).then(|| old.next()).flatten();
                     let new = (copy < later).then(|| new.next()).flatten();
                     let [old, new] = [old, new].map(|it| survey.context.contribution(it));

@@ -247,7 +247,8 @@ impl<'a> Survey<'a> {
     /// The fields of each copy of some rows, at one version.
     fn copies(&self, rows: Range<usize>, version: usize) -> Vec<Row> {
         let copies = |row: usize| (0..self.run.rows[row].copies[version]).map(move |_| row);
-        Vec::from_iter(rows.flat_map(copies).map(|row| self.fields(row).clone()))
+        let copies = rows.flat_map(copies).inspect(|_| skewproof_slice::spend(1));
+        Vec::from_iter(copies.map(|row| self.fields(row).clone()))
     }
 
     /// The fields and the calls' results of each copy of a stretch's rows, at one version.

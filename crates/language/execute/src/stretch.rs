@@ -71,6 +71,7 @@ pub fn window_rows(
     wanted: Range<usize>,
 ) -> Vec<Result<Row, SqlError>> {
     let with_room = |row: &Row| {
+        skewproof_slice::spend(1);
         let mut result = Row::with_capacity(row.len() + window.calls.len());
         result.extend_from_slice(row);
         Ok(result)
@@ -108,7 +109,8 @@ fn with_partition<T>(
             .collect(),
         carried,
     };
-    let rows = Vec::from_iter(rows.into_iter().map(sorted));
+    let rows = rows.into_iter().inspect(|_| skewproof_slice::spend(1));
+    let rows = Vec::from_iter(rows.map(sorted));
     let budget = Budget::new(MemoryPool::new(usize::MAX / 2));
     let pause = || {
         skewproof_slice::spend(crate::STEPS_PER_PAUSE as usize);

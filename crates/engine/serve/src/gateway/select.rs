@@ -7,6 +7,7 @@ use crate::gateway::limit::apply_limit;
 use crate::gateway::links::{Links, RoundError};
 use crate::gateway::tracker::{Progress, Tracker};
 use crate::protocol::search::{Found, Parts};
+use crate::protocol::values_bytes;
 use crate::{Cells, MAX_ROWS, Memory, ReadError, Unavailable, too_large};
 
 /// A few records can join into millions of copies, and each copy takes memory for all its columns.
@@ -33,7 +34,11 @@ pub async fn select(
         return Err(too_large(max_rows).into());
     }
     let width = selection.outputs.len();
-    memory.set(total as usize * (size_of::<Row>() + width * size_of::<Value>()))?;
+    // The copies of a row share its texts and arrays.
+    let beyond =
+        |(row, _): &(Found, u128)| values_bytes(&row.values) - size_of_val(&row.values[..]);
+    let shared: usize = rows.iter().map(beyond).sum();
+    memory.set(shared + total as usize * (size_of::<Row>() + width * size_of::<Value>()))?;
     let repeated = rows
         .into_iter()
         .flat_map(|(row, copies)| std::iter::repeat_n(row.values, copies as usize));

@@ -168,8 +168,7 @@ impl Buckets {
             let value = row.value(&call.argument)?.unwrap_or_default();
             match state {
                 CallState::All(state) => {
-                    self.items += usize::from(is_new) * (items_in([&value]) - 1);
-                    state.add(&value, self.row.copies);
+                    self.items += growth(state, |it| it.add(&value, self.row.copies));
                 }
                 CallState::Distinct(values) => self.items += insert(values, &value),
             }
@@ -192,7 +191,9 @@ impl Buckets {
             }
             for pair in states.iter_mut().zip(more) {
                 match pair {
-                    (CallState::All(state), CallState::All(more)) => state.merge(more),
+                    (CallState::All(state), CallState::All(more)) => {
+                        self.items += growth(state, |it| it.merge(more))
+                    }
                     (CallState::Distinct(values), CallState::Distinct(more)) => {
                         self.items += more.iter().map(|it| insert(values, it)).sum::<usize>();
                     }
@@ -210,6 +211,18 @@ impl Buckets {
         }
         self.table.into_list()
     }
+}
+
+/// Changes a state, and returns by how many items its value has grown.
+#[inline]
+fn growth(state: &mut State, change: impl FnOnce(&mut State)) -> usize {
+    let items = |state: &State| match state {
+        State::Min(value) | State::Max(value) | State::Latest(value) => items_in([value]),
+        _ => 0,
+    };
+    let before = items(state);
+    change(state);
+    items(state).saturating_sub(before)
 }
 
 /// Returns how many items that added.

@@ -1,5 +1,7 @@
 //! What one-off reads cost when they list keys or aggregate.
 
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
 use futures::executor::block_on;
 use skewproof_query::SqlError;
 use skewproof_serve::{Memory, ReadError, aggregate, select};
@@ -115,4 +117,42 @@ fn a_read_stops_when_it_passes_the_memory_limit() {
         )),
         full
     );
+}
+
+#[test]
+fn long_texts_end_pages_sooner_and_count_against_the_memory_limit() {
+    let mut world = World::new("SELECT k, max(s) AS text FROM a GROUP BY k");
+    let mut wide = record(0, 0, 0, 0);
+    wide[6] = "a".repeat(20_000).as_str().into();
+    world.insert(
+        "a",
+        (0..4000)
+            .map(|k| [&[skewproof_query::Value::Int(k)], &wide[1..]].concat())
+            .collect(),
+    );
+    world.grid.seal(0);
+
+    #[derive(Default)]
+    struct Last(AtomicUsize);
+    impl Memory for Last {
+        fn set(&self, bytes: usize) -> Result<(), SqlError> {
+            self.0.store(bytes, Relaxed);
+            Ok(())
+        }
+    }
+    let (all, claim) = (world.selection("SELECT * FROM v"), Last::default());
+    assert_eq!(
+        block_on(select(&all, &world.grid, &claim)).unwrap().len(),
+        4000
+    );
+    assert!(claim.0.swap(0, Relaxed) > 80_000_000);
+    assert!(world.grid.take_cost().largest_response < 50_000_000);
+    let grouped = world.aggregation("SELECT k + 1, max(text) FROM v GROUP BY 1");
+    block_on(aggregate(
+        &grouped.expect("it is pushed down"),
+        &world.grid,
+        &claim,
+    ))
+    .unwrap();
+    assert!(claim.0.load(Relaxed) > 80_000_000);
 }

@@ -281,7 +281,8 @@ pub(super) fn of_call(operator: Operator, args: &[Value], ty: Type) -> usize {
             at_each_place(text, states(pattern, ignore_case))
         }
         (Operator::Json(super::JsonFunction::Contains), [Text(whole), Text(part)]) => {
-            at_each_place(whole, part.matches(',').count())
+            // Each of the part's values but the outermost may have the whole read again.
+            at_each_place(whole, part.matches([',', '[', '{']).skip(1).count())
         }
         (Operator::Text(Extract | TextFunction::MatchGroups), [Text(text), Text(pattern), ..]) => {
             at_each_place(text, states(pattern, false))

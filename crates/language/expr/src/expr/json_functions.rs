@@ -213,19 +213,48 @@ fn step<'j>(json: &'j str, key: &Value) -> Option<&'j str> {
 }
 
 fn contains(whole: &str, part: &str) -> bool {
-    skewproof_slice::spend(1);
-    match (kind(whole), kind(part)) {
-        ("object", "object") => {
-            let [own, wanted] = [whole, part].map(|it| members(it).unwrap_or_default());
-            (wanted.iter())
-                .all(|(key, part)| member(&own, key).is_some_and(|it| contains(it, part)))
+    Part::of(part).is_in(whole)
+}
+
+/// The right side of `@>`. It is read once, since it may be compared with every item of the left.
+enum Part<'j> {
+    Object(Vec<(String, Self)>),
+    Array(Vec<Self>),
+    /// Without trailing zeros.
+    Number(&'j str),
+    Other(&'j str),
+}
+
+impl<'j> Part<'j> {
+    fn of(json: &'j str) -> Self {
+        skewproof_slice::spend(1);
+        match kind(json) {
+            "object" => {
+                let members = members(json).unwrap_or_default().into_iter();
+                Self::Object(members.map(|(key, it)| (key, Self::of(it))).collect())
+            }
+            "array" => Self::Array(items(json).into_iter().flatten().map(Self::of).collect()),
+            "number" => Self::Number(without_trailing_zeros(json)),
+            _ => Self::Other(json),
         }
-        ("array", "array") => {
-            let [own, wanted] = [whole, part].map(|it| items(it).unwrap_or_default());
-            (wanted.iter()).all(|part| own.iter().any(|it| contains(it, part)))
+    }
+
+    fn is_in(&self, whole: &str) -> bool {
+        skewproof_slice::spend(1);
+        match (kind(whole), self) {
+            ("object", Self::Object(wanted)) => {
+                let own = members(whole).unwrap_or_default();
+                (wanted.iter())
+                    .all(|(key, part)| member(&own, key).is_some_and(|it| part.is_in(it)))
+            }
+            ("array", Self::Array(wanted)) => {
+                let own = items(whole).unwrap_or_default();
+                (wanted.iter()).all(|part| own.iter().any(|it| part.is_in(it)))
+            }
+            ("number", Self::Number(number)) => without_trailing_zeros(whole) == *number,
+            (_, Self::Other(json)) => whole == *json,
+            _ => false,
         }
-        ("number", "number") => without_trailing_zeros(whole) == without_trailing_zeros(part),
-        _ => whole == part,
     }
 }
 
@@ -279,4 +308,15 @@ fn build_object(values: &[Value]) -> Result<Value, SqlError> {
     };
     let members: Vec<_> = values.chunks(2).map(member).collect::<Result<_, _>>()?;
     parse(&format!("{{{}}}", members.join(",")))
+}
+
+#[cfg(test)]
+mod tests {
+    /// Reading the right side again for each item would take hours.
+    #[test]
+    fn a_long_part_is_compared_with_many_items_quickly() {
+        let item = format!("[\"{}\"]", "\\n".repeat(1_000_000));
+        let whole = format!("[{}{item}]", "[], ".repeat(1_000_000));
+        assert!(super::contains(&whole, &format!("[{item}]")));
+    }
 }

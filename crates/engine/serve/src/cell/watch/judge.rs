@@ -181,7 +181,11 @@ impl Watch {
             {
                 self.report.packed.push(key, Some((copies, &row.values)));
             }
-            _ => self.report.rows.push((key.into(), outcome)),
+            _ => {
+                let values = outcome.iter().flatten().flat_map(|row| &row.values);
+                self.weigh(key.iter().chain(values));
+                self.report.rows.push((key.into(), outcome));
+            }
         }
     }
 

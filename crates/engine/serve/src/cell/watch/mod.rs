@@ -21,7 +21,7 @@ mod prefilter;
 
 use std::sync::Arc;
 
-use skewproof_aggregate::Group;
+use skewproof_aggregate::{Group, State};
 use skewproof_join::{Bounds, Entry, HeavyKey};
 use skewproof_query::{OnError, Value};
 
@@ -33,11 +33,14 @@ use crate::cell::share::{Room, Share};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::key_set::KeySet;
 use crate::protocol::search::{Found, Parts, Search};
-use crate::protocol::{WatchId, WatchReport};
+use crate::protocol::{WatchId, WatchReport, values_bytes};
 use crate::ranking::rank::{self, Rank, is_within};
 use crate::ranking::tally::Ceilings;
 use crate::ranking::{Ranking, Reminders, Scorer, Scores, Want};
 use crate::{Key, Map, Set};
+
+/// So many bytes of a report count as one more item.
+const ITEM_BYTES: usize = 2048;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -66,6 +69,8 @@ pub(crate) struct Watch {
     /// Whether there may be anything in it.
     pub is_dirty: bool,
     report: WatchReport,
+    /// What its wide rows and parts count as, beyond one item each.
+    extra_items: usize,
     candidates: Vec<Candidate>,
     /// Groups to look up when the pass is over: those that may have vanished, and those that
     /// changed in a view where each has many entries.
@@ -172,9 +177,16 @@ impl Watch {
         is_unranked && self.keys().has_every_group() && self.search.key_filter.is_empty()
     }
 
-    /// How many items the report has so far, other than those that the depth bounds.
+    /// How many items the report has so far, other than those that the depth bounds. A wide one counts
+    /// as several, so that a page of them ends sooner.
     pub fn reported(&self) -> usize {
-        self.report.len()
+        self.report.len() + self.extra_items + self.report.packed.bytes() / ITEM_BYTES
+    }
+
+    /// Notes that an item with these values is being added to the report.
+    fn weigh<'v>(&mut self, values: impl Iterator<Item = &'v Value>) {
+        let bytes = values.map(|it| values_bytes(std::slice::from_ref(it)));
+        self.extra_items += bytes.sum::<usize>() / ITEM_BYTES;
     }
 
     /// Looks at an entry that may have changed, and that may or may not match the fixed keys.
@@ -224,6 +236,11 @@ impl Watch {
             self.is_dirty = true;
             let group = Group::new(&[], entry.partial());
             if self.judge(*local, key, handle, &group, followed) {
+                let extremes = group.partial.states.iter().filter_map(|state| match state {
+                    State::Min(value) | State::Max(value) | State::Latest(value) => Some(value),
+                    _ => None,
+                });
+                self.weigh(key.iter().chain(extremes));
                 self.report.parts.push(key, group);
             }
         }
@@ -397,7 +414,7 @@ impl Watch {
     /// Finishes this request's work, and returns the report unless it is empty.
     pub fn report(&mut self, local: Local<'_>, followed: &mut Followed) -> Option<WatchReport> {
         debug_assert!(self.touched.is_empty(), "some groups have not been judged");
-        self.is_dirty = false;
+        (self.is_dirty, self.extra_items) = (false, 0);
         self.keep_best_candidates();
         for Candidate { key, rank, row } in self.candidates.drain(..) {
             if let Some(row) = row {
