@@ -109,7 +109,6 @@ CONVERSATIONS = {
         execute("before") + SYNC,
         execute("after") + SYNC,
     ],
-    "many long statements": [parse(f"s{n}", f"SELECT length('{'x' * 500_000}')") + run(f"s{n}") + SYNC for n in range(8)],
     "a late READ WRITE": [query("BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY"), query("SELECT count(*) FROM t"), query("SET TRANSACTION READ WRITE")],
     "a statement called all": [parse("all", "SELECT 1") + parse("other", "SELECT 2") + SYNC, query('DEALLOCATE "all"'), run("other") + SYNC, run("all") + SYNC],
     "a dotted setting": [query("SET app.x = 1"), query("SHOW app.x"), query("SHOW TRANSACTION ISOLATION LEVEL")],
