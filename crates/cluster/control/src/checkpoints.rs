@@ -346,7 +346,9 @@ impl ControlState {
                 });
                 if checkpoints.discard(subject, version) {
                     // Views go with the partition states, and one that lags is left out of the next attempt.
-                    saved.retain(|it| checkpoints.newest(*it).is_none());
+                    saved.retain(|it| {
+                        self.rules.holds_in_doubt && checkpoints.newest(*it).is_none()
+                    });
                     (checkpoints.doubts).extend(saved.iter().map(|it| (*it, Doubt::SharedDamage)));
                     self.checkpoint_attempt = None;
                     let why = format!("checkpoint {version} is beyond repair: {why}");

@@ -68,7 +68,7 @@ impl ControlState {
             )
         });
         (is_outlasting
-            || keeps_too_little
+            || (keeps_too_little && self.rules.holds_in_doubt)
             || view.view.could_hold_input()
             || self.retention.may_have_lost(&view.view))
             && !view.has_let_go
@@ -93,7 +93,8 @@ impl ControlState {
         let is_in_doubt = saved.doubts.contains_key(&own);
         let may_need_archives =
             || !self.retention.archives.is_empty() && (is_in_doubt || saved.newest(own).is_some());
-        (saved.may_be_gone() || is_in_doubt)
+        self.rules.holds_in_doubt
+            && (saved.may_be_gone() || is_in_doubt)
             && (self.needs_its_input(view) || may_need_archives())
             && (view.view.logged_streams()).any(|it| self.retention.has_trimmed(it.id))
             && !self.may_let_go(view.view.id)

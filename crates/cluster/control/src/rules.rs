@@ -3,6 +3,7 @@
 //! Nodes must all reach the same state, whatever their release. So these are part of that state: a leader
 //! that has others [logs](crate::Change::Rules) them, and they apply from that entry on. Every other
 //! constant that [`ControlState::apply`](crate::ControlState::apply) uses is part of the stored format.
+//! So is the number of times that an entry edits the layout, since logged premises name its epochs.
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,9 @@ use crate::Version;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Rules {
+    /// Whether a view keeps its input and cells while it is in doubt that it could be built again. Format 26
+    /// began without this, and its entries must still have the effect that they had.
+    pub holds_in_doubt: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -46,10 +50,21 @@ pub struct Rules {
     pub longest_trail_micros: i64,
 }
 
-/// Those of a log that names none, so they must never change. To adjust one, change the coordinator's `Policy`.
+impl Rules {
+    /// Those that a leader of this release logs.
+    pub fn current() -> Self {
+        Self {
+            holds_in_doubt: true,
+            ..Self::default()
+        }
+    }
+}
+
+/// Those of a log that names none, so they must never change. To adjust one, change [`Rules::current`].
 impl Default for Rules {
     fn default() -> Self {
         Self {
+            holds_in_doubt: false,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,

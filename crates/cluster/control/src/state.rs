@@ -477,8 +477,12 @@ impl ControlState {
         self.extend_trail(&cut);
         // A cell that is behind may still have to be saved.
         let saving = self.checkpoint_attempt.as_ref().map(|(cut, _)| cut.version);
+        let settled = match self.rules.holds_in_doubt {
+            true => cut.settled().min(cut.delivered()),
+            false => cut.settled(),
+        };
         let spent = |view: &Deployment, grid: &Grid| {
-            view.is_spent(grid, cut.settled().min(cut.delivered()), &cut.hold)
+            view.is_spent(grid, settled, &cut.hold)
                 && !(view.may_be_only_copy() && cut.owed_after.is_some_and(|it| it < grid.until))
                 && saving.is_none_or(|version| !(grid.from..=grid.until).contains(&version))
         };
@@ -493,10 +497,12 @@ impl ControlState {
                 .filter(|grid| spent(view, grid))
                 .map(|grid| (view.view.id, grid.id))
         });
-        for (view, spent) in Vec::from_iter(grids) {
-            self.edit_layout()
-                .views
-                .edit(view, |it| it.grids.retain(|grid| grid.id != spent));
+        let spent = Vec::from_iter(grids);
+        if !spent.is_empty() {
+            let views = &mut self.edit_layout().views;
+            for (view, spent) in spent {
+                views.edit(view, |it| it.grids.retain(|grid| grid.id != spent));
+            }
         }
         if !self.holds.is_empty() {
             Arc::make_mut(&mut self.holds)

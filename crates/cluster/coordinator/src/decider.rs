@@ -179,8 +179,9 @@ impl Decider {
         let mut changes = if review { self.review() } else { Vec::new() };
         if review && changes.is_empty() {
             changes.extend(self.activation.review(&self.state, &self.liveness));
-            let rules = self.policy.rules;
-            changes.extend((self.state.rules != rules).then_some(Change::Rules(rules)));
+        }
+        if self.state.rules != self.policy.rules {
+            changes.insert(0, Change::Rules(self.policy.rules));
         }
         if now >= self.next_cut_at()
             && self.hears_a_router()

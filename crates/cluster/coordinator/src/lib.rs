@@ -145,7 +145,7 @@ impl Default for Policy {
             lift_halt: None,
             suspend_after: Duration::from_secs(60),
             hold_input_bytes: 200 << 30,
-            rules: Rules::default(),
+            rules: Rules::current(),
         }
     }
 }
