@@ -290,6 +290,7 @@ These twelve explain most of the design. Read them in this order.
 - [A few good statements failed with a false reason](bug-refused-spellings.md)
 - [A replacement pointed a dependent at another relation](bug-renamed-twice-read.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
+- [Replacements emptied views, or inherited rows that were not theirs](bug-replacements-lose-history.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)

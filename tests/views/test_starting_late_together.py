@@ -40,11 +40,17 @@ def test_a_view_that_is_replaced_and_its_inner_views_have_the_same_records(clust
     assert cluster.sql("SELECT view FROM skewproof.views") == [("names",)]
 
 
-@pytest.mark.parametrize("replace, item", [(REPLACE_NAMES, 50_000), (RETYPE_NAMES, 7)], ids=["inherited", "started-again"])
-def test_so_have_those_whose_source_is_replaced(cluster, replace, item):
+def test_so_have_those_whose_source_is_replaced(cluster):
     define(cluster, RETAINED)
-    cluster.sql(replace)
-    assert after_one_more_order(cluster) == [(1, item)]
+    cluster.sql(REPLACE_NAMES)
+    assert after_one_more_order(cluster) == [(1, 50_000)]
+
+
+def test_so_have_those_whose_retention_has_been_lifted(cluster):
+    define(cluster)
+    cluster.sql("ALTER STREAM orders RESET (retention)")
+    cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW v {RETAINED} AS {LATEST}")
+    assert after_one_more_order(cluster) == [(1, 7)]
 
 
 def test_so_have_those_of_which_only_one_had_lost_its_checkpoints(cluster):
@@ -68,8 +74,18 @@ def test_an_inner_view_that_alone_reads_a_stream_keeps_its_history(cluster):
     assert after_one_more_order(cluster) == [(1, 50_001)]
 
 
-def test_a_critical_view_is_not_started_again_because_its_source_is_replaced(cluster):
-    define(cluster, "WITH (history = 'retained', priority = 'critical')")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
-        cluster.sql(RETYPE_NAMES)
+@pytest.mark.parametrize("priority", ["normal", "critical"])
+def test_a_view_is_not_started_again_unless_its_history_is_changed(cluster, priority):
+    define(cluster, f"WITH (history = 'retained', priority = '{priority}')")
+    for statement in RETYPE_NAMES, f"CREATE OR REPLACE MATERIALIZED VIEW v {RETAINED} AS SELECT sum(item) FROM orders":
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="dropped first"):
+            cluster.sql(statement)
     assert after_one_more_order(cluster) == [(1, 50_000)]
+
+
+def test_a_view_that_started_late_cannot_become_complete(cluster):
+    define(cluster)
+    query = "SELECT k, count(*) FROM orders GROUP BY k ORDER BY 2 DESC LIMIT 10"
+    cluster.sql(f"CREATE MATERIALIZED VIEW late {RETAINED} AS {query}")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+        cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW late AS {query}")

@@ -46,6 +46,8 @@ pub struct Definition {
     pub resumed: Vec<ViewId>,
     /// New views, each with the deployment whose checkpoints it starts from.
     pub heirs: Vec<(ViewId, ViewId)>,
+    /// New views that are built from the log, each with a deployment none of whose records it may lack.
+    pub rebuilt: Vec<(ViewId, ViewId)>,
     /// Who owns the views that it creates or gives away.
     pub owners: OwnerEdits,
 }
@@ -115,6 +117,9 @@ impl ControlState {
         );
         for (heir, donor) in definition.heirs {
             self.inherit(heir, donor);
+        }
+        for (new, old) in definition.rebuilt {
+            self.start_no_later(new, old);
         }
         for &view in &definition.resumed {
             self.accept_gap(view);

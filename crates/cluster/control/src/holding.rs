@@ -32,7 +32,7 @@ pub struct Start {
     /// Whether it did without the records that had been trimmed.
     pub(crate) skips_trimmed: bool,
     /// If it did, and there were some: it has all that were logged since this time.
-    complete_since_micros: Option<i64>,
+    pub(crate) complete_since_micros: Option<i64>,
 }
 
 /// The ids of the streams whose records `view` can hold. No others are ever given up.

@@ -17,11 +17,8 @@ impl ControlState {
 
     /// Gives the deployment `heir`, which has never been built, the past of the deployment `donor`.
     pub(crate) fn inherit(&mut self, heir: ViewId, donor: ViewId) -> Option<()> {
-        let (new, old) = (
-            self.layout.views.get(&heir)?,
-            self.layout.views.get(&donor)?.clone(),
-        );
-        new.view.inheritance_from(&old.view)?;
+        self.layout.views.get(&heir)?;
+        let old = self.layout.views.get(&donor)?.clone();
         Arc::make_mut(&mut self.checkpoints).bequeath(&old.view, heir);
         self.retention.await_too(donor, heir);
         self.edit_layout().views.get_mut(&heir)?.start = old.start;
@@ -32,5 +29,27 @@ impl ControlState {
             self.time.gaps.insert(heir, gap);
         }
         Some(())
+    }
+
+    /// Lets the deployment `new`, which has never been built, do without trimmed records only if `old` did
+    /// without the very same. Otherwise its build fails if it needs one, whatever its `history`.
+    pub(crate) fn start_no_later(&mut self, new: ViewId, old: ViewId) -> Option<()> {
+        let deployment = self.layout.views.get(&new)?;
+        let mut start = (deployment.start).unwrap_or_else(|| self.start_of(deployment));
+        let lacks_the_same = self.layout.views.get(&old).is_some_and(|old| {
+            self.skips_trimmed(old) && old.start.is_none_or(|it| it.origin == start.origin)
+        });
+        if !lacks_the_same {
+            (start.skips_trimmed, start.complete_since_micros) = (false, None);
+        }
+        self.edit_layout().views.get_mut(&new)?.start = Some(start);
+        Some(())
+    }
+}
+
+impl Deployment {
+    /// Whether it has done without some trimmed records of the streams that it reads itself.
+    pub fn has_started_late(&self) -> bool {
+        (self.start).is_some_and(|it| it.complete_since_micros.is_some())
     }
 }

@@ -4,21 +4,31 @@
 //! that the old one just goes on. One that can be built from an old view's checkpoints is. The rest are
 //! built from the log.
 //!
-//! The views of one statement must all have the same records. So if one of them starts from those that are
-//! retained, so do all the others that keep old records of the same streams.
+//! No view gives up trimmed records unless the statement asks for that, by changing its `history` to
+//! `'retained'`. A view that has that option already is built from the log only if it misses nothing by it.
+//!
+//! The views of one statement must all have the same records. So if one of them starts again from those that
+//! are retained, so do all the others that read the same streams.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Deployment, ViewId};
-use skewproof_query::{Catalog, History, View};
+use skewproof_query::{Catalog, Fit, History, View};
 
-/// Trims the replacement that has just been added to `next`. Returns its heirs, each with its donor.
-pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Vec<(ViewId, ViewId)>> {
+/// What the views of a replacement owe to old deployments. See [`skewproof_control::Definition`].
+#[derive(Default)]
+pub(crate) struct Succession {
+    pub heirs: Vec<(ViewId, ViewId)>,
+    pub rebuilt: Vec<(ViewId, ViewId)>,
+}
+
+/// Trims the replacement that has just been added to `next`.
+pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Succession> {
     let replacement = next.replacements.last()?.clone();
     let after = next.after_replacement(&replacement)?;
-    let mut donors = BTreeMap::new();
-    let mut late = BTreeSet::new();
+    let (mut donors, mut rebuilt) = (BTreeMap::new(), Vec::new());
+    let mut afresh = BTreeSet::new();
     for (old, new) in replacement
         .views
         .iter()
@@ -26,19 +36,26 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Vec<(Vi
     {
         let history = next.options(new.id).history;
         // A change of `history` asks for another past. The same view again asks for its rows to be computed again.
+        let asked = Some(history).filter(|it| *it != next.options(*old).history);
         let starts_again = new.id == replacement.id()
-            && (history != next.options(*old).history
-                || is_unchanged(next, new) && state.can_replay(new));
-        match donor_for(state, next, *old, new).filter(|_| !starts_again) {
-            Some(donor) => drop(donors.insert(new.id, donor.view.id)),
-            None if history == History::Retained => {
-                late.insert(new.id);
-                late.extend(after.starting_with(new.id, new).iter().map(|it| it.id));
+            && (asked.is_some() || is_unchanged(next, new) && state.can_replay(new));
+        let donor = donor_for(state, next, *old, new).filter(|_| !starts_again);
+        match (donor, asked) {
+            (Some(donor), Some(History::Complete)) if donor.has_started_late() => {
+                afresh.insert(new.id);
             }
-            None => {}
+            (Some(donor), _) => drop(donors.insert(new.id, donor.view.id)),
+            (None, Some(History::Retained)) => {
+                let tied = after.reading_with(new.id, new);
+                afresh.extend(tied.iter().map(|it| it.id).chain([new.id]));
+            }
+            (None, None) if history == History::Retained => {
+                rebuilt.extend(predecessors(state, next, *old, new).map(|it| (new.id, it)));
+            }
+            (None, _) => {}
         }
     }
-    donors.retain(|heir, _| !late.contains(heir));
+    donors.retain(|heir, _| !afresh.contains(heir));
 
     let mut by_age = Vec::from_iter(replacement.views.iter().cloned());
     by_age.sort_unstable_by_key(|(_, view)| view.id);
@@ -46,7 +63,7 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Vec<(Vi
     for (old, mut view) in by_age {
         Arc::make_mut(&mut view).edit_streams(|it| it.id = *kept.get(&it.id).unwrap_or(&it.id));
         let is_needless =
-            !late.contains(&view.id) && is_unchanged(next, &view) && state.donor(old).is_some();
+            !afresh.contains(&view.id) && is_unchanged(next, &view) && state.donor(old).is_some();
         if view.id == replacement.id() {
             views.insert(0, (old, view));
         } else if is_needless {
@@ -58,7 +75,23 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Vec<(Vi
         }
     }
     next.replacements.last_mut()?.views = views;
-    Some(donors.into_iter().collect())
+    let heirs = donors.into_iter().collect();
+    Some(Succession { heirs, rebuilt })
+}
+
+/// What answers for the statement of the view `old`, and may have trimmed records of a stream that `new` reads.
+fn predecessors<'a>(
+    state: &'a ControlState,
+    catalog: &'a Catalog,
+    old: ViewId,
+    new: &View,
+) -> impl Iterator<Item = ViewId> + use<'a> {
+    let expiring = new.logged_streams().filter(|it| it.has_had_retention());
+    let expiring = BTreeSet::from_iter(expiring.map(|it| it.id));
+    (catalog.family_of(old).into_iter())
+        .filter_map(|it| Some(&state.donor(it.id)?.view))
+        .filter(move |view| view.logged_streams().any(|it| expiring.contains(&it.id)))
+        .map(|view| view.id)
 }
 
 /// Whether the view that has the name of `new` differs from it only in names and texts, and its id.
@@ -80,10 +113,13 @@ fn donor_for<'a>(
     old: ViewId,
     new: &View,
 ) -> Option<&'a Deployment> {
-    let suitable = |id| {
-        state
-            .donor(id)
-            .filter(|it| new.inheritance_from(&it.view).is_some())
+    let family = catalog.family_of(old);
+    // A new condition may be meant to leave out failed records, and only the log can do that.
+    let worst = match family.iter().all(|it| state.check_rebuildable(it).is_ok()) {
+        true => Fit::Exact,
+        false => Fit::MoreFailures,
     };
-    suitable(old).or_else(|| catalog.family_of(old).iter().find_map(|it| suitable(it.id)))
+    let fits = |it: &&Deployment| new.fit_as_heir_of(&it.view).is_some_and(|fit| fit <= worst);
+    let suitable = |id| state.donor(id).filter(fits);
+    suitable(old).or_else(|| family.iter().find_map(|it| suitable(it.id)))
 }

@@ -41,9 +41,9 @@ pub fn try_as(
     let (mut next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
     difference::check_rejects(catalog, &next)?;
     defined.altered = difference::altered(catalog, &next);
-    let heirs = defined
-        .replacement
-        .and_then(|_| heirs::choose(state, &mut next));
+    let succession = (defined.replacement)
+        .and_then(|_| heirs::choose(state, &mut next))
+        .unwrap_or_default();
     note_longer_retentions(state, catalog, &mut next);
     let change = catalog.change_to(&next);
     if let Some(author) = author.owner {
@@ -79,7 +79,8 @@ pub fn try_as(
     let definition = Definition {
         sql: sql.into(),
         owners,
-        heirs: heirs.unwrap_or_default(),
+        heirs: succession.heirs,
+        rebuilt: succession.rebuilt,
         resumed: next.resumed_by(&defined),
         change,
         ..Definition::default()

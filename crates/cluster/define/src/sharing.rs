@@ -27,7 +27,7 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
         .zip(template.as_ref())
         .is_some_and(|(view, (template, _))| {
             (view.shared(&template.0.lifted, std::iter::empty()))
-                .is_some_and(|it| view.inheritance_from(&it).is_some())
+                .is_some_and(|it| view.can_inherit_from(&it))
         });
     let shareable = LazyCell::new(|| {
         shared_options(next, |view| {

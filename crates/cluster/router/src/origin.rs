@@ -40,7 +40,8 @@ pub async fn open(
         return Err(format!(
             "it may need records of \"{stream}\" that have been trimmed from the log; \
              only a recent range within the stream's retention can do without them, \
-             or else WITH (history = 'retained') starts a view from the records that are kept"
+             or else WITH (history = 'retained') starts a view from the records that are kept; \
+             a view that has that option already must be dropped first"
         ));
     }
     // The marks show what a stream with a retention has lost, just as they show what has expired.

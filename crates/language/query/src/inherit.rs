@@ -8,7 +8,7 @@
 //! Expressions are compared as they were compiled, with their columns named by slot. Nothing that can
 //! fail may be added or left out, since failed records are saved only as a count.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{Argument, ColumnTest, Expr, Function, Operator, Stream, Variable, View};
 
@@ -23,6 +23,18 @@ pub struct Bequest {
     pub aggregates: BTreeMap<usize, Inherited>,
     /// Over the donor's variables: rows for which it is not true are left out. It cannot fail.
     pub filter: Option<Expr>,
+    fit: Fit,
+}
+
+/// How inherited rows compare with those that a view would have made of the same records. The best is first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Fit {
+    /// They are the same.
+    Exact,
+    /// So they are, but the count of failed records may include some that a new condition leaves out.
+    MoreFailures,
+    /// They may differ. Stored format 26 has such heirs, whose checkpoints must stay readable.
+    Inexact,
 }
 
 /// Where an aggregate's saved state comes from.
@@ -44,27 +56,65 @@ fn by_slot(expr: &Expr, stream: &Stream) -> Expr {
     })
 }
 
+/// Which of a logged stream's records reach an alias, and how often.
+#[derive(PartialEq)]
+struct Feed {
+    stream: u64,
+    filter: Option<Expr>,
+    unnested: Vec<Expr>,
+}
+
+impl Feed {
+    fn can_fail(&self) -> bool {
+        self.filter.iter().chain(&self.unnested).any(Expr::can_fail)
+    }
+}
+
+/// What a union's column means: its expression in each branch, and whether that is unnested.
+type Meaning = Vec<(Expr, bool)>;
+
 /// What an alias keeps, in a form that can be compared.
 struct Kept<'a> {
     stream: &'a Stream,
-    /// Each logged stream's id, and the expressions of its branch with those that are unnested.
-    inputs: Vec<(u64, Vec<Expr>, &'a [usize])>,
+    inputs: Vec<Feed>,
+    /// The columns of its union that it reads, and that can fail. No others are computed.
+    fallible_columns: BTreeSet<usize>,
     conditions: Vec<Expr>,
     bindings: Vec<(Variable, Expr)>,
     aggregates: Vec<(usize, Function, Expr)>,
 }
 
 impl<'a> Kept<'a> {
-    fn of(view: &'a View, index: usize) -> Self {
+    /// A union's columns are numbered by their places in `meanings`, which gains those that it lacks.
+    fn of(view: &'a View, index: usize, meanings: &mut Vec<Meaning>) -> Self {
         let alias = &view.aliases[index];
-        let own = |expr| by_slot(expr, &alias.stream);
+        let mut fallible_columns = BTreeSet::new();
+        let mut number = |column: usize| {
+            let meaning = Meaning::from_iter(alias.stream.branches.iter().map(|it| {
+                let output = by_slot(&it.outputs[column], &it.stream);
+                (output, it.unnested.contains(&column))
+            }));
+            let known = meanings.iter().position(|it| *it == meaning);
+            let at = known.unwrap_or(meanings.len());
+            // An unnested column is computed whether or not it is read.
+            let can_fail = |(output, is_unnested): &(Expr, bool)| output.can_fail() && !is_unnested;
+            fallible_columns.extend(meaning.iter().any(can_fail).then_some(at));
+            meanings.extend(known.is_none().then_some(meaning));
+            at
+        };
+        let mut own = |expr: &Expr| match alias.stream.is_union() {
+            true => expr.substitute(&mut |at, ty| Expr::Column(number(at), ty)),
+            false => by_slot(expr, &alias.stream),
+        };
         let inputs = view.inputs_of(index).map(|input| {
-            let branch = input.branch.into_iter().flat_map(|it| it.expressions());
-            (
-                input.stream.id,
-                branch.map(|it| by_slot(it, input.stream)).collect(),
-                input.branch.map_or(&[][..], |it| &it.unnested),
-            )
+            let unnested = (input.branch.into_iter())
+                .flat_map(|it| it.unnested.iter().map(|at| &it.outputs[*at]));
+            let filter = input.branch.and_then(|it| it.filter.as_ref());
+            Feed {
+                stream: input.stream.id,
+                filter: filter.map(|it| by_slot(it, input.stream)),
+                unnested: unnested.map(|it| by_slot(it, input.stream)).collect(),
+            }
         });
         let aggregates = view.aggregates.iter().enumerate();
         let aggregates = aggregates.filter_map(|(at, it)| match &it.argument {
@@ -73,6 +123,7 @@ impl<'a> Kept<'a> {
             }
             _ => None,
         });
+        let aggregates = aggregates.collect();
         Self {
             stream: &alias.stream,
             inputs: inputs.collect(),
@@ -80,17 +131,15 @@ impl<'a> Kept<'a> {
                 .filter
                 .iter()
                 .flat_map(Expr::conjuncts)
-                .map(|it| {
-                    ColumnTest::of(it)
-                        .map_or_else(|| own(it), |it| by_slot(&it.to_expr(), &alias.stream))
-                })
+                .map(|it| own(&ColumnTest::of(it).map_or_else(|| it.clone(), |it| it.to_expr())))
                 .collect(),
             bindings: alias
                 .bindings
                 .iter()
                 .map(|(at, it)| (*at, own(it)))
                 .collect(),
-            aggregates: aggregates.collect(),
+            aggregates,
+            fallible_columns,
         }
     }
 
@@ -110,6 +159,31 @@ impl<'a> Kept<'a> {
                 .is_some_and(is_within)
     }
 
+    fn binding(&self, variable: Variable) -> Option<&Expr> {
+        let (_, expr) = self.bindings.iter().find(|(it, _)| *it == variable)?;
+        Some(expr)
+    }
+
+    /// Whether the alias, which is one of `view`, drops the records for which `expr` is NULL.
+    fn rejects_null(&self, view: &View, expr: &Expr) -> bool {
+        (self.bindings.iter()).any(|(at, it)| it == expr && view.variables[*at].rejects_null)
+    }
+
+    /// Tests for the NULLs that it drops and `old` has kept. `None` if `old` has dropped some that it keeps.
+    fn null_tests(&self, view: &View, old: &Self, donor: &View) -> Option<Vec<Expr>> {
+        let mut tests = Vec::new();
+        for (saved, expr) in &old.bindings {
+            let value = vec![Expr::Column(*saved, expr.ty())];
+            match (old.rejects_null(donor, expr), self.rejects_null(view, expr)) {
+                (true, false) => return None,
+                (false, true) => tests.push(Expr::test(Operator::IsNull, value).negated_if(true)),
+                _ => {}
+            }
+        }
+        Some(tests)
+    }
+
+    /// The ranges' variables come last, so this is one of those only if no other will do.
     fn variable_for(&self, expr: &Expr) -> Option<Variable> {
         let (variable, _) = self.bindings.iter().find(|(_, it)| it == expr)?;
         Some(*variable)
@@ -174,7 +248,19 @@ impl<'a> Kept<'a> {
 }
 
 impl View {
-    /// For each of its logged aliases, how to get its rows from those that `donor` has saved.
+    /// Whether the rows that `donor` has saved give exactly those that this view would have saved.
+    pub fn can_inherit_from(&self, donor: &Self) -> bool {
+        self.fit_as_heir_of(donor) == Some(Fit::Exact)
+    }
+
+    /// How well those rows serve it, if at all.
+    pub fn fit_as_heir_of(&self, donor: &Self) -> Option<Fit> {
+        let fits = self.inheritance_from(donor)?.into_values().map(|it| it.fit);
+        Some(fits.max().unwrap_or(Fit::Exact))
+    }
+
+    /// For each of its logged aliases, how to get its rows from those that `donor` has saved. They may be
+    /// [inexact](Fit::Inexact), so do not choose a donor by this.
     pub fn inheritance_from(&self, donor: &Self) -> Option<BTreeMap<usize, Bequest>> {
         // A shared view's failed records are saved under its lifted keys.
         let has_scopes = self.lifted.is_empty() || self.lifted_keys().eq(donor.lifted_keys());
@@ -183,15 +269,18 @@ impl View {
         }
         let logged = (0..self.aliases.len()).filter(|at| !self.aliases[*at].stream.is_signed);
         let find = |own| {
-            let mut others =
+            let others =
                 (0..donor.aliases.len()).filter(|other| self.lifted.is_empty() || *other == own);
-            others.find_map(|other| self.bequest(own, donor, other))
+            let bequests = others.filter_map(|other| self.bequest(own, donor, other));
+            bequests.min_by_key(|it| it.fit)
         };
         logged.map(|own| Some((own, find(own)?))).collect()
     }
 
     fn bequest(&self, own: usize, donor: &Self, alias: usize) -> Option<Bequest> {
-        let (new, old) = (Kept::of(self, own), Kept::of(donor, alias));
+        let mut meanings = Vec::new();
+        let old = Kept::of(donor, alias, &mut meanings);
+        let new = Kept::of(self, own, &mut meanings);
         if new.inputs != old.inputs || !old.conditions.iter().all(|it| new.implies(it)) {
             return None;
         }
@@ -204,13 +293,24 @@ impl View {
             return None;
         }
         let variables = (new.bindings.iter()).map(|(own, it)| Some((*own, old.variable_for(it)?)));
-        let variables = variables.collect::<Option<BTreeMap<_, _>>>()?;
+        let mut variables = variables.collect::<Option<BTreeMap<_, _>>>()?;
         let aggregates = (new.aggregates.iter())
             .map(|(at, function, expr)| Some((*at, old.aggregate_for(*function, expr)?)));
-        let ranges = (self.ranges_of(own)).map(|it| (variables[&it.variable], it.step, it.origin));
-        let saved = donor.ranges_of(alias);
-        let is_within = ranges.eq(saved.clone().map(|it| (it.variable, it.step, it.origin)))
-            && (self.ranges_of(own).zip(saved)).all(|(new, old)| new.shift >= old.shift);
+        let aggregates = aggregates.collect::<Option<BTreeMap<_, _>>>()?;
+        if self.ranges_of(own).count() != donor.ranges_of(alias).count() {
+            return None;
+        }
+        let mut shortenings = BTreeSet::new();
+        for (range, saved) in self.ranges_of(own).zip(donor.ranges_of(alias)) {
+            if (range.step, range.origin) != (saved.step, saved.origin)
+                || new.binding(range.variable) != old.binding(saved.variable)
+                || range.shift < saved.shift
+            {
+                return None;
+            }
+            variables.insert(range.variable, saved.variable);
+            shortenings.insert(range.shift.abs_diff(saved.shift));
+        }
 
         let added = new
             .conditions
@@ -219,27 +319,42 @@ impl View {
         let mut filter = added
             .map(|it| old.over_variables(it))
             .collect::<Option<Vec<_>>>()?;
-        for (saved, expr) in &old.bindings {
-            let mut heirs = variables.iter().filter(|(_, it)| *it == saved);
-            let rejects_null = heirs.any(|(own, _)| self.variables[*own].rejects_null);
-            let value = vec![Expr::Column(*saved, expr.ty())];
-            match (donor.variables[*saved].rejects_null, rejects_null) {
-                (true, false) => return None,
-                (false, true) => filter.push(Expr::test(Operator::IsNull, value).negated_if(true)),
-                _ => {}
-            }
-        }
+        let keys = (variables.iter())
+            .filter(|(it, _)| self.ranges_of(own).all(|range| range.variable != **it));
+        let mut read = BTreeSet::from_iter(keys.map(|(_, saved)| *saved));
+        read.extend(filter.iter().flat_map(Expr::columns));
+        read.extend(aggregates.values().filter_map(|it| match it {
+            Inherited::Variable(saved) => Some(*saved),
+            _ => None,
+        }));
+        // A row is saved with only the earliest of its expiries, from which each range's time is made up.
+        let has_true_times = donor.ranges_of(alias).count() <= 1
+            || shortenings.len() == 1
+                && donor
+                    .ranges_of(alias)
+                    .all(|it| !read.contains(&it.variable));
+        filter.extend(new.null_tests(self, &old, donor)?);
         let (now, then) = (new.fallible(), old.fallible());
         let covers = |all: &Vec<&Expr>, some: &Vec<&Expr>| some.iter().all(|it| all.contains(it));
         // A shared view counts its failed records under their lifted values.
         let is_scoped = (filter.iter().flat_map(Expr::columns))
             .all(|it| donor.lifted_variables().contains(&it));
-        let fails_alike = now[0] == then[0]
-            && (now.iter().zip(&then)).all(|(a, b)| covers(a, b) && covers(b, a))
-            && (is_scoped || now.iter().all(Vec::is_empty));
-        (is_within && fails_alike).then_some(Bequest {
+        let fails_alike =
+            now[0] == then[0] && (now.iter().zip(&then)).all(|(a, b)| covers(a, b) && covers(b, a));
+        let can_fail = now.iter().any(|it| !it.is_empty())
+            || !new.fallible_columns.is_empty()
+            || new.inputs.iter().any(Feed::can_fail);
+        let fit = if !has_true_times || new.fallible_columns != old.fallible_columns {
+            Fit::Inexact
+        } else if can_fail && !is_scoped {
+            Fit::MoreFailures
+        } else {
+            Fit::Exact
+        };
+        fails_alike.then_some(Bequest {
             alias,
-            aggregates: aggregates.collect::<Option<_>>()?,
+            aggregates,
+            fit,
             variables,
             filter: Expr::connect(Operator::And, filter),
         })

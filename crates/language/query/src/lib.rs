@@ -42,7 +42,7 @@ pub use catalog::{
 pub use column_test::{Accepted, ColumnTest};
 use effort::position_or_push;
 pub use effort::within_effort;
-pub use inherit::{Bequest, Inherited};
+pub use inherit::{Bequest, Fit, Inherited};
 pub use mapping::{Epoch, EpochUnit, Mapping};
 pub use options::{History, OnError, Priority, Replicas, ViewOptions};
 pub use ordered_text::{from_ordered_text, ordered_text, sort_key};

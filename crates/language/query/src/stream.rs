@@ -54,6 +54,11 @@ impl Stream {
         )))
     }
 
+    /// Whether some retention, present or past, lets its records go.
+    pub fn has_had_retention(&self) -> bool {
+        self.retention_micros.is_some() || self.past.kept_since_micros.is_some()
+    }
+
     /// Cuts the spaces by which values exceed their [lengths](Self::lengths). `arrays` are the columns
     /// of some records. A value that exceeds its length by more is an error, given with its row.
     pub fn fit_lengths(&self, arrays: &mut [ArrayRef]) -> Result<(), (&Column, usize, SqlError)> {

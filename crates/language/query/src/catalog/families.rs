@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::{Catalog, View};
+use crate::{Catalog, Input, View};
 
 impl Catalog {
     /// All the views of the statement that made the view with this id.
@@ -19,8 +19,18 @@ impl Catalog {
     /// from the retained records. They keep old records of a stream of which it does too. If they kept more
     /// than it, they would together answer for no input at all: no row might equal the maximum of all rows.
     pub fn starting_with(&self, id: u64, view: &View) -> Vec<&Arc<View>> {
+        self.tied_to(id, view, View::outlasts_retention)
+    }
+
+    /// The same for all that read a stream which it does. Today's retentions do not tell which of them keep
+    /// old records, since a retention may have been shorter, and a record may be dated ahead.
+    pub fn reading_with(&self, id: u64, view: &View) -> Vec<&Arc<View>> {
+        self.tied_to(id, view, |_, input| input.stream.has_had_retention())
+    }
+
+    fn tied_to(&self, id: u64, view: &View, ties: fn(&View, Input<'_>) -> bool) -> Vec<&Arc<View>> {
         let outlasted = |view: &View| {
-            let inputs = view.inputs().filter(|it| view.outlasts_retention(*it));
+            let inputs = view.inputs().filter(|it| ties(view, *it));
             Vec::from_iter(inputs.map(|input| input.stream.id))
         };
         let (mut streams, mut tied) = (outlasted(view), Vec::new());
