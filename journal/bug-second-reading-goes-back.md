@@ -1,15 +1,28 @@
 # A second reading left rows in older states
 
-Found by an independent tester (a model).
+Found by an independent tester (a model). A developer (a model) found the cases of the second fix by reading the first.
 
 **How it showed.** After `ALTER TABLE SET`, rows stayed in earlier states if retention overtook the reading, if timestamps fell within a partition, if another ALTER came first, or if a table versioned by LSN had moved keys. Deleted rows came back if the key's schema had changed. A transactional topic had its rejected changes passed over.
 
 **Cause.** The reading replayed every change over live rows, and counted on reaching their successors. It assumed that a key always has the same bytes, and that every missing offset was a message.
 
-**Fix.** The scan before a reading notes each key's last change, and the reading passes over the earlier ones. A change of a key's schema counts as a move. On a topic that is not compacted, a single missing offset is a marker. Applying only rejected changes was considered and not built: a changed option must also reach rows that were applied.
+**The first fix.** The scan before a reading notes each key's last change, and the reading passes over the earlier ones. A change of a key's schema counts as a move. On a topic that is not compacted, a single missing offset is a marker. Applying only rejected changes was considered and not built: a changed option must also reach rows that were applied.
 
-Two cases can still replay an older change: a last change that must be compared with its row, and a last change that is now bad and has no readable message key. A topic that was compacted and no longer is can have a real hole taken for a marker.
+**The second fix.** The first left these cases:
 
-**Test.** `last_changes.rs` has a seeded property test. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one. The test of a hole used an aborted transaction on an uncompacted topic, and failed after the fix; its topic is now compacted. The tester's five scripts pass on real processes, and only they cover a changed key schema.
+| Case | Now |
+|---|---|
+| The last change had to be compared with its row, so the earlier ones were replayed. | The scan keeps an outline of that row, and makes the comparison itself. |
+| The last change was bad under the new options, and its message had no key. | Its key is read from its value. |
+| The partition had lost a tail that the table had copied. | Nothing from before the end of that tail is applied again. |
+| A key's last changes in two partitions had one timestamp, or Debezium's times disagreed with Kafka's. | In a tie neither is applied. Debezium's times decide where both have one. |
+| A deletion event was passed over for its tombstone, and the tombstone as a repeat of that event. | The event is the last change. |
+| A topic was compacted once, and no longer is. | Any gap of two offsets makes every gap count as dropped messages. |
 
-**Cost.** Every reading now scans first, even with one partition, and again after a restart. The gateway holds 40 bytes and a tree's overhead for each key until its copier restarts.
+**What remains.** Kafka's client does not show markers. So a topic that was once compacted, and whose gaps are all of one offset, can still bring back a moved key's row. So can a last message that has no key and whose schema the registry has lost. Neither was forced. An aborted transaction counts as dropped messages, which only lists changes in the rejects.
+
+**Test.** [`scan/tests.rs`](../crates/front/connectors/src/scan/tests.rs) grows, compacts, trims and cuts a model topic between readings, and has each case above but the fourth. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
+
+`test_changes_before_a_hole...` failed after the first fix, and its topic was then made compacted, on a guess. The cause was a race in the test. It needs the abort's marker before its next message, and in 16 of 20 tries on a busy host the marker came after it, which left a gap of one. The test now waits for the marker, and runs on both kinds of topic.
+
+**Cost.** Every reading now scans first, even with one partition, and again after a restart. The gateway holds about 100 bytes and a tree's overhead for each key until its copier restarts. If a key's last change is still rejected, an earlier rejected one is not applied either.

@@ -4,7 +4,7 @@ import contextlib
 import json
 import uuid
 
-from confluent_kafka import KafkaException, Producer, TopicPartition
+from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
 
 from support.harness import PATIENCE, eventually
@@ -60,6 +60,11 @@ class Topic:
                 return all(done.result().low_watermark >= offset for done in answers.values())
 
         eventually(is_deleted)
+
+    def await_settled(self, end, partition=0):
+        """A transaction's marker is written some time after its producer has been told that it has ended."""
+        with contextlib.closing(Consumer({**self.connection, "group.id": "unused"})) as consumer:
+            eventually(lambda: consumer.get_watermark_offsets(TopicPartition(self.name, partition), PATIENCE)[1] >= end)
 
     def read_into(self, cluster):
         """The brokers are named only if they do not hold the cluster's log."""

@@ -118,9 +118,10 @@ def test_altering_a_table_brings_back_no_row_whose_deletion_the_topic_has_droppe
         cluster.await_rows(f"SELECT kafka_partition FROM {table}_rejected WHERE error LIKE '%key_partition%'", [(1,)])
 
 
-def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_move(cluster, kafka):
+@pytest.mark.parametrize("policy", ["delete", "compact"])
+def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_move(cluster, kafka, policy):
     """An aborted transaction leaves the same hole as compaction does."""
-    topic, now = Changes(kafka, partitions=2, settings={"cleanup.policy": "compact"}), int(time.time() * 1000)
+    topic, now = Changes(kafka, partitions=2, settings={"cleanup.policy": policy}), int(time.time() * 1000)
     topic.send([(0, {"at": None})], timestamp=now - 4)
     topic.send([(1, {"at": 1}), (3, {"at": 1})], partition=1, timestamp=now - 3)
     aborting = topic.new_producer({"transactional.id": topic.name})
@@ -128,6 +129,7 @@ def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_mo
     aborting.begin_transaction()
     topic.write([None], producer=aborting, key=lambda _: "1")
     aborting.abort_transaction(PATIENCE)
+    topic.await_settled(3)
     topic.written += 2
     topic.send([(2, {"at": 1})], timestamp=now - 1)
     table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP")

@@ -43,6 +43,7 @@ use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
 use crate::recent::Recent;
 use crate::registered::Transcoder;
+use crate::scan::Scanned;
 use crate::sequence::{Earlier, Sequence};
 use crate::stretch::Stretch;
 use crate::topics::{Access, BROKER_TIMEOUT, first_wanted};
@@ -95,7 +96,7 @@ enum Ended {
 /// What an attempt goes on from.
 struct Start {
     progress: Vec<Progress>,
-    scanned: reread::Scanned,
+    scanned: Scanned,
 }
 
 struct Stop(mpsc::Receiver<()>);
@@ -285,7 +286,7 @@ impl Copier {
     ) -> Result<Option<Start>> {
         let progress = self.progress(topic)?;
         let Some(changes) = Changes::new(&self.stream).filter(|_| self.topic.rereads > 0) else {
-            let scanned = reread::Scanned::default();
+            let scanned = Scanned::default();
             return Ok(Some(Start { progress, scanned }));
         };
         let (mut measured, mut transcoder) = (Instant::now(), lock(&self.transcoder));

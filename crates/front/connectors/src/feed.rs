@@ -56,6 +56,21 @@ impl<'a> Fetched<'a> {
         }
     }
 
+    #[cfg(test)]
+    pub fn made_up(partition: i32, fingerprint: Fingerprint, raw: Raw<'a>) -> Self {
+        Self {
+            partition,
+            fingerprint,
+            millis: None,
+            breaks: 0,
+            key: raw.key.map(Cow::from),
+            value: raw.value.map(Cow::from),
+            has_old_key: raw.has_old_key,
+            fault: None,
+            json_key: None,
+        }
+    }
+
     /// Turns its value into JSON, and its key if that is wanted.
     pub fn transcode(&mut self, transcoder: &mut Transcoder, with_key: bool) -> Result<()> {
         match self

@@ -203,8 +203,7 @@ impl History {
         }
         let numbers = self.next(span)?..number + 1;
         let copied = self.spans.entry(span).or_default();
-        let last = message.offset << LAST_CHECKSUM_BITS;
-        let last = last | u64::from(message.checksum & LAST_CHECKSUM_MASK);
+        let last = pack_last(message);
         (copied.next, copied.last) = (numbers.end, Some(last));
         copied.latest_millis = copied.latest_millis.max(message.millis);
         self.unsaved.insert(TopicNote::Last(span), last);
@@ -357,6 +356,11 @@ impl History {
         }
         Ok(is_new)
     }
+}
+
+/// The value of a [`TopicNote::Last`].
+pub fn pack_last(message: Fingerprint) -> u64 {
+    message.offset << LAST_CHECKSUM_BITS | u64::from(message.checksum & LAST_CHECKSUM_MASK)
 }
 
 /// The offset in a [`TopicNote::Last`], and a test for its checksum.

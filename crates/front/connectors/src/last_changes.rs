@@ -2,75 +2,114 @@
 //!
 //! A [second reading](crate::reread) passes over the others. So it takes no row through an earlier
 //! state, and can stop anywhere.
+//!
+//! A last change may have [doubts](Doubts) that only the row before it can settle. The table will not
+//! hold that row, so they are settled here, by its [`Outline`].
 
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 
-use skewproof_query::Row;
+use skewproof_query::{Row, Stream};
 
 use crate::agreement::Fingerprint;
+use crate::changes::{Change, Doubts, Outline};
 
 #[derive(Default)]
 pub struct LastChanges {
     hashers: [RandomState; 2],
-    /// The offset and timestamp, by a keyed hash of the key and then by partition.
-    last: BTreeMap<([u64; 2], i32), (u64, u64)>,
+    /// By a keyed hash of the key, and then by partition.
+    last: BTreeMap<([u64; 2], i32), Last>,
+}
+
+/// What a second reading does with a change.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub enum Rereading {
+    /// Its key has another change that is no older.
+    PassOver,
+    /// It is applied if the table's row dispels its doubts.
+    #[default]
+    Compare,
+    /// The changes before it have dispelled its doubts.
+    Apply,
+    Reject(Box<str>),
+}
+
+#[derive(Default)]
+struct Last {
+    offset: u64,
+    millis: u64,
+    source_millis: Option<u64>,
+    rereading: Rereading,
+    /// The row that this partition's changes leave.
+    row: Option<Outline>,
+    /// False if the change that left it may have been unsound.
+    is_row_sure: bool,
 }
 
 impl LastChanges {
-    /// Each partition's changes must come in their order.
-    pub fn note(&mut self, key: &Row, partition: i32, change: Fingerprint) {
-        let place = (self.hash(key), partition);
-        self.last.insert(place, (change.offset, change.millis));
+    /// Notes a change that would leave `row`. Each partition's changes must come in their order.
+    pub fn note(
+        &mut self,
+        (key, partition, message): (&Row, i32, Fingerprint),
+        change: &Change,
+        row: Option<Outline>,
+        stream: &Stream,
+    ) {
+        let last = self.last.entry((self.hash(key), partition)).or_default();
+        let fault = Outline::confirms(last.row.as_ref(), key, &change.doubts, stream);
+        let Doubts {
+            nulls, identity, ..
+        } = &change.doubts;
+        last.rereading = match fault {
+            // It deletes another of the source's rows.
+            Some(_) if row.is_none() && last.is_row_sure => return,
+            Some(why) if row.is_some() && last.row.is_some() => Rereading::Reject(why.into()),
+            fault => {
+                let stands_alone = nulls.is_empty() && identity.is_none();
+                last.is_row_sure = stands_alone || (last.is_row_sure && fault.is_none());
+                last.row = row;
+                match last.is_row_sure {
+                    true => Rereading::Apply,
+                    false => Rereading::Compare,
+                }
+            }
+        };
+        (last.offset, last.millis) = (message.offset, message.millis);
+        last.source_millis = change.source_millis;
     }
 
-    pub fn has_later(&self, key: &Row, partition: i32, change: Fingerprint) -> bool {
+    /// A bad message counts too, since other options may have let it be applied.
+    pub fn note_bad(&mut self, (key, partition, message): (&Row, i32, Fingerprint)) {
+        let last = self.last.entry((self.hash(key), partition)).or_default();
+        (last.offset, last.millis) = (message.offset, message.millis);
+        (last.source_millis, last.rereading) = (None, Rereading::Compare);
+    }
+
+    pub fn judge(
+        &self,
+        (key, partition, message): (&Row, i32, Fingerprint),
+        source_millis: Option<u64>,
+    ) -> Rereading {
         let hash = self.hash(key);
         let mut lasts = self.last.range((hash, 0)..=(hash, i32::MAX));
-        lasts.any(
-            |(&(_, other), &(offset, millis))| match other == partition {
-                true => offset > change.offset,
-                false => millis > change.millis,
-            },
-        )
+        let is_no_older =
+            |(&(_, other), last): (&(_, i32), &Last)| match last.source_millis.zip(source_millis) {
+                _ if other == partition => last.offset > message.offset,
+                Some((its, own)) => (its, last.millis) >= (own, message.millis),
+                None => last.millis >= message.millis,
+            };
+        if lasts.clone().any(is_no_older) {
+            return Rereading::PassOver;
+        }
+        match (lasts.next(), lasts.next()) {
+            (Some((at, only)), None) if (at.1, only.offset) == (partition, message.offset) => {
+                only.rereading.clone()
+            }
+            _ => Rereading::Compare,
+        }
     }
 
     fn hash(&self, key: &Row) -> [u64; 2] {
         self.hashers.each_ref().map(|it| it.hash_one(key))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-    use proptest::test_runner::RngSeed;
-    use skewproof_query::Value;
-
-    use super::*;
-
-    proptest! {
-        #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), ..Default::default() })]
-
-        /// The topic gains a partition after every 20 changes. Between those, timestamps are in any order.
-        #[test]
-        fn only_the_newest_change_of_each_key_is_applied_again(
-            changes in prop::collection::vec((0..8i32, 0..1000u64), 1..80),
-        ) {
-            let (mut last, mut newest, mut topic) = (LastChanges::default(), BTreeMap::new(), Vec::new());
-            for (offset, (key, jitter)) in (0..).zip(changes) {
-                let era = offset / 20;
-                let change = Fingerprint { epoch: 0, offset, millis: era * 1000 + jitter, checksum: 0 };
-                let row = vec![Value::Int(key.into())];
-                newest.insert(row.clone(), offset);
-                topic.push((key % (era as i32 + 1), row, change));
-            }
-            topic.sort_by_key(|it| it.0);
-            for (partition, key, change) in &topic {
-                last.note(key, *partition, *change);
-            }
-            for (partition, key, change) in &topic {
-                prop_assert_eq!(last.has_later(key, *partition, *change), newest[key] != change.offset);
-            }
-        }
     }
 }

@@ -35,6 +35,7 @@ mod recent;
 mod registered;
 mod reread;
 mod rows;
+mod scan;
 mod sequence;
 mod stretch;
 mod topics;

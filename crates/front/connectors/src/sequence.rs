@@ -14,10 +14,12 @@ use skewproof_query::{MessageKey, Stream};
 use crate::changes::{Change, Changes, Deletion};
 use crate::describe::Description;
 use crate::feed::Fetched;
+use crate::last_changes::Rereading;
 use crate::lsn::LsnOrder;
 use crate::message::Message;
 use crate::recent::{Origin, Recent, Succession};
-use crate::reread::{BELOW_THE_FLOOR, Past, Scanned};
+use crate::reread::Past;
+use crate::scan::{BELOW_THE_FLOOR, Scanned};
 
 pub struct Sequence {
     changes: Changes,
@@ -87,9 +89,18 @@ impl Sequence {
         } else {
             return None;
         }
+        if is_old && let Ok(Some((change, _))) = &mut followed {
+            match self.judge_again(change, fetched) {
+                Rereading::PassOver => return None,
+                Rereading::Compare => {}
+                Rereading::Apply => {
+                    (change.doubts.nulls, change.doubts.identity) = (Vec::new(), None)
+                }
+                Rereading::Reject(why) => followed = Err(why.into()),
+            }
+        }
         let message = match followed.transpose()? {
             Err(why) => Message::bad(place, fetched.millis, why),
-            Ok((change, _)) if is_old && self.has_later(&change, fetched) => return None,
             Ok((mut change, has_moved)) => {
                 let stream = self.changes.stream();
                 let lsn_version = self
@@ -105,10 +116,12 @@ impl Sequence {
         Some(message.made_from(fetched.raw().value.or(fetched.raw().key)))
     }
 
-    fn has_later(&self, change: &Change, fetched: &Fetched) -> bool {
-        let last = &self.earlier.scanned.last_changes;
-        (self.changes.key_of(&change.values))
-            .is_some_and(|key| last.has_later(&key, fetched.partition, fetched.fingerprint))
+    fn judge_again(&self, change: &Change, fetched: &Fetched) -> Rereading {
+        let Some(key) = self.changes.key_of(&change.values) else {
+            return Rereading::Compare;
+        };
+        let place = (&key, fetched.partition, fetched.fingerprint);
+        (self.earlier.scanned.last_changes).judge(place, change.source_millis)
     }
 
     /// A message's change, and whether its key has moved.

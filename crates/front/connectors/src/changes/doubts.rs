@@ -97,7 +97,7 @@ pub fn check_that_it_was_sent(column: &str, json: &str) -> Result<(), String> {
     }
 }
 
-fn has_elements(value: &Value) -> bool {
+pub fn has_elements(value: &Value) -> bool {
     let json = value.to_string();
     json.starts_with('[') && json != "[]"
 }

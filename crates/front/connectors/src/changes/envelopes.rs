@@ -78,6 +78,20 @@ impl<'a> Event<'a> {
         }
     }
 
+    /// The row that a value has in this format, whether or not the value is sound.
+    pub fn unchecked_row(
+        value: Object<'a>,
+        stream: &Stream,
+        format: ChangeFormat,
+    ) -> Option<Object<'a>> {
+        let part = |name| object(value.get(name)?.get().as_bytes());
+        let row = match format {
+            ChangeFormat::Debezium => value.get("op").and(part("after").or(part("before")))?,
+            _ => value,
+        };
+        Some(by_columns(stream, row))
+    }
+
     fn of_debezium(event: &Object<'a>, stream: &Stream, table: &Table) -> Result<Self, String> {
         let raw = |name: &str| object(event.get(name)?.get().as_bytes());
         let part = |name: &str| Some(by_columns(stream, raw(name)?));

@@ -12,7 +12,7 @@ use super::doubts::Identity;
 use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
 use super::paths::by_columns;
 use super::values::{Reader, Writer, is_json, text};
-use super::{Changes, Raw, Values, to_json};
+use super::{Changes, Values, to_json};
 use crate::registered::KEY_ENVELOPE;
 
 const IGNORED_KEY: &str = "expected the table's key in the value, since message_key is 'other'";
@@ -210,19 +210,13 @@ impl Changes {
             .then(|| table.key.iter().map(part).collect())
     }
 
-    /// The key whose earlier changes a message makes obsolete. A bad message counts, since other options
-    /// may have let it be applied. One that must be compared with its row needs the earlier changes.
-    pub fn replaced_key(&self, raw: Raw) -> Option<Row> {
-        if self.table().version != self.stream.lsn_version() {
-            return None;
-        }
-        if let Ok(Some(change)) = self.read_after(raw, &mut None) {
-            let stands_alone = change.doubts.nulls.is_empty() && change.doubts.identity.is_none();
-            return self.key_of(&change.values).filter(|_| stands_alone);
-        }
-        let mut values = vec![None; self.stream.columns.len()];
-        (self.fill_from_key(&mut values, raw.key?, self.key_reader(Writer::Either))).ok()?;
-        self.key_of(&values)
+    /// The columns that a message's key has fields for.
+    pub(super) fn columns_in_key(&self, key: &[u8]) -> Vec<usize> {
+        let Ok((Key::Object(fields), _)) = self.open(key) else {
+            return Vec::new();
+        };
+        let columns = &self.table().columns;
+        Vec::from_iter(fields.keys().filter_map(|name| position(columns, name)))
     }
 
     /// A checksum of what a key's bytes hold besides its values: its schema, or that schema's number.
@@ -271,7 +265,7 @@ impl Changes {
 }
 
 /// The value that a column takes for this JSON, unless that is NULL.
-fn typed(column: &Column, json: &str) -> Option<Value> {
+pub(super) fn typed(column: &Column, json: &str) -> Option<Value> {
     let text = text(json);
     let text = text.as_deref().or((json != "null").then_some(json))?;
     match column.ty {

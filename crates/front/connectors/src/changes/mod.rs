@@ -18,6 +18,7 @@
 mod doubts;
 mod envelopes;
 mod keys;
+mod outline;
 mod paths;
 mod records;
 mod schema;
@@ -34,6 +35,7 @@ use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
 pub use self::doubts::Doubts;
 use self::envelopes::{Event, Object, Op, Unwrapped};
+pub use self::outline::Outline;
 pub use self::records::Records;
 use self::schema::{Fields, Schemas};
 use self::values::{Reader, Writer, Written};
@@ -96,11 +98,11 @@ impl Changes {
         &self.stream
     }
 
-    fn table(&self) -> &Table {
+    pub fn table(&self) -> &Table {
         self.stream.table.as_ref().expect("it is a table's stream")
     }
 
-    fn topic(&self) -> &Topic {
+    pub fn topic(&self) -> &Topic {
         self.stream.topic.as_ref().expect("it reads a topic")
     }
 
