@@ -106,7 +106,8 @@ impl Steps {
         busiest_over_mean(&self.0)
     }
 
-    /// If moves come too fast for anything to settle, only the start is left out.
+    /// If moves come too fast for anything to settle, only the start is left out. If the cluster or the
+    /// meter stood still for all that remains, the whole run counts.
     pub fn worst_settled_window(&self, moves: &[f64], end_s: f64) -> f64 {
         let starts = [0.0].into_iter().chain(moves.iter().copied());
         let spans = starts.zip(moves.iter().copied().chain([end_s]));
@@ -114,8 +115,10 @@ impl Steps {
         let worst = spans
             .filter(|steps| steps.len() >= BALANCED_STEPS)
             .map(worst_window)
-            .reduce(f64::max);
-        worst.unwrap_or_else(|| worst_window(self.between(SETTLING_S.min(end_s / 2.0), end_s)))
+            .fold(f64::NAN, f64::max);
+        let after_start = worst_window(self.between(SETTLING_S.min(end_s / 2.0), end_s));
+        ([worst, after_start].into_iter().find(|it| !it.is_nan()))
+            .unwrap_or_else(|| self.busiest_over_mean())
     }
 
     /// The steps whose middles lie in a span.
@@ -147,6 +150,23 @@ fn busiest_over_mean(steps: &[Step]) -> f64 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_run_whose_counters_stood_still_at_its_end_still_has_an_imbalance() {
+        let sample = |(at_s, count): (f64, f64)| {
+            let counters = [("a".into(), 3.0 * count), ("b".into(), count)].into();
+            Sample {
+                at_s,
+                records_received: [("v".into(), counters)].into(),
+                ..Sample::default()
+            }
+        };
+        let samples = [(0.0, 0.0), (3.0, 1.0), (8.0, 1.0), (12.0, 2.0)].map(sample);
+        assert_eq!(
+            ViewBalance::measure("v", &samples, &[], 8.0, 8.0).imbalance,
+            1.5
+        );
+    }
 
     #[test]
     fn a_spike_after_a_move_is_timed_and_kept_out_of_the_settled_figure() {
