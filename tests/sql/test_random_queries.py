@@ -14,8 +14,10 @@ import random
 import subprocess
 import time
 
+import psycopg
 import pytest
 
+from support.checkpoints import coordinator_output
 from support.drawn.queries import draw_ad_hoc, draw_read, draw_view
 from support.drawn.reference import Reference, assert_same
 from support.drawn.streams import COLUMNS, draw_stream
@@ -87,8 +89,22 @@ class Trial:
         context = f"{sql}\nof {self.queries[view].sql}\nat {version}: {self.prefixes[version]}"
         assert_same(rows, self.reference.rows(sql), context, ordered)
 
-    def check(self, view):
-        """Reads a view in several ways at one version. Returns the version."""
+    def check(self, view: str) -> int:
+        """Reads a view in several ways at one version. Returns the version.
+
+        A busy host can hold a worker up until it is evicted, which ends the version. Nothing else may."""
+        while True:
+            evictions = self.evictions()
+            try:
+                return self.read_at_one_version(view)
+            except psycopg.errors.SerializationFailure:
+                eventually(lambda: self.evictions() > evictions, seconds=10)
+                self.db.execute("ROLLBACK")
+
+    def evictions(self) -> int:
+        return coordinator_output(self.cluster).count("evicted ")
+
+    def read_at_one_version(self, view):
         self.db.execute("BEGIN READ ONLY")
         [(version,)] = self.db.execute("SELECT current_version()")
         held = dict(self.db.execute("SELECT stream, next_sequence FROM skewproof.producers"))
