@@ -396,6 +396,7 @@ These twelve explain most of the design. Read them in this order.
 - [After the store was emptied, input was never trimmed again](bug-lost-origin.md)
 - [A store that was out of date for a moment cost every view](bug-misleading-store.md)
 - [A view was lost for good because workers were missing for a while](bug-missing-workers.md)
+- [A short pause of a worker ended a drain](bug-drain-after-pause.md)
 - [Data expired for good if most clocks were ahead](bug-most-clocks-ahead.md)
 - [New views kept the log from being trimmed](bug-new-views-keep-log.md)
 - [A recovery removes a row that came after its deletion was forgotten](bug-recovery-removes-a-late-row.md)

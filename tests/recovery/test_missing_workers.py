@@ -1,11 +1,12 @@
 """A view that needs all its workers, and is the only record of its input. See journal/bug-missing-workers.md."""
 
 import os
+import signal
 
 import psycopg
 import pytest
 
-from support.checkpoints import QUICK, TRIMMED, checkpoints
+from support.checkpoints import QUICK, TRIMMED, checkpoints, coordinator_output
 from support.harness import Cluster, eventually, ndjson
 from support.missing_workers import (
     LIMIT_MIB,
@@ -92,6 +93,28 @@ def test_a_drain_waits_until_the_other_workers_have_room(filled):
     cluster.kill(other)
     cluster.revive(other)
     eventually(lambda: states()[waiting[0]] == "drained" and filled.state() == "live")
+    filled.check()
+
+
+@pytest.mark.parametrize("paused", ["worker-0", "worker-1"], ids=["one that stays", "one that drains"])
+def test_a_drain_goes_on_waiting_after_a_worker_was_evicted_for_a_pause(filled: Filled, paused: str) -> None:
+    """See journal/bug-drain-after-pause.md."""
+    cluster = filled.cluster
+
+    def states() -> dict[str, str]:
+        return dict(cluster.sql("SELECT node, state FROM skewproof.nodes"))
+
+    for name in "worker-1", "worker-2":
+        cluster.sql(f"SELECT skewproof.drain('{name}')")
+    cluster.kill(paused, signal.SIGSTOP)
+    try:
+        eventually(lambda: f"evicted {paused}" in coordinator_output(cluster))
+        # The view fits only if the workers that drain take a part of it.
+        await_spread(cluster, "big", 3, filled.rows)
+    finally:
+        cluster.kill(paused, signal.SIGCONT)
+    eventually(lambda: states().get(paused) in ("up", "draining", "drained"))
+    eventually(lambda: sorted(states()[name] for name in ("worker-1", "worker-2")) in (["drained", "draining"], ["draining"] * 2))
     filled.check()
 
 

@@ -210,6 +210,8 @@ pub enum Change {
     HoldingTooMuch(BTreeMap<ViewId, String>),
     /// Undoes or accepts a jump of the clocks.
     Time(TimeChange),
+    /// Admits a worker that was evicted while it was draining, and that goes on doing so.
+    AdmitDraining(Node),
 }
 
 /// The definition of one version, as a prefix of every input partition.

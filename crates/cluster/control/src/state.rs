@@ -398,17 +398,8 @@ impl ControlState {
     /// a missing view does nothing.
     fn change(&mut self, change: Change) {
         match change {
-            Change::Admit(node) => {
-                let (id, joined) = (self.next_id(), self.head());
-                self.edit_layout().workers.insert(
-                    id,
-                    Member {
-                        node,
-                        joined,
-                        draining: false,
-                    },
-                );
-            }
+            Change::Admit(node) => self.admit(node, false),
+            Change::AdmitDraining(node) => self.admit(node, true),
             Change::Evict(worker) => self.evict(worker),
             Change::DropCopies { view, worker } => {
                 if let Some(member) = self.layout.workers.get(&worker) {
@@ -453,6 +444,16 @@ impl ControlState {
             Change::Witnesses(names) => self.witnesses = Arc::new(names),
             Change::Time(change) => self.change_time(change),
         }
+    }
+
+    fn admit(&mut self, node: Node, draining: bool) {
+        let (id, joined) = (self.next_id(), self.head());
+        let member = Member {
+            node,
+            joined,
+            draining,
+        };
+        self.edit_layout().workers.insert(id, member);
     }
 
     fn evict(&mut self, worker: WorkerId) {

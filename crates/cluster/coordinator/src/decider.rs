@@ -307,6 +307,7 @@ impl Decider {
             changes.retain(|change| !matches!(change, Change::Admit(_)));
         }
         if !changes.is_empty() {
+            self.views.drains.resume(&mut changes);
             changes.extend(room::make_for_evictions(state, liveness, &changes));
             return changes;
         }

@@ -23,6 +23,7 @@ mod controller;
 mod cover;
 mod cuts;
 mod decider;
+mod drains;
 mod endings;
 mod gauges;
 mod gone;

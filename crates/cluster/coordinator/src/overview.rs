@@ -7,6 +7,7 @@ use skewproof_log::Damage;
 use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, ViewWork, WorkerStatus};
 
 use crate::Policy;
+use crate::drains::Drains;
 use crate::liveness::Liveness;
 use crate::views::Views;
 
@@ -51,7 +52,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
             state: if dead {
                 "silent"
             } else {
-                condition(state, liveness, node, &heard.report)
+                condition(state, liveness, &views.drains, node, &heard.report)
             }
             .into(),
             cpu_seconds: heard.usage.cpu_seconds,
@@ -127,6 +128,7 @@ fn damage(liveness: &Liveness) -> Vec<Damage> {
 fn condition(
     state: &ControlState,
     liveness: &Liveness,
+    drains: &Drains,
     node: &Node,
     report: &NodeReport,
 ) -> &'static str {
@@ -140,6 +142,7 @@ fn condition(
             None => "joining",
             Some(member) if !member.draining => "up",
             Some(_) if report.views.iter().any(|work| work.cells > 0) => "draining",
+            Some(_) if drains.needs(node) => "draining",
             Some(_) => "drained",
         },
         _ if report.version == 0 => "joining",

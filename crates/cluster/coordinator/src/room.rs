@@ -1,5 +1,4 @@
-//! Tells whether the other workers have the memory for the cells of those that have bad links, or
-//! that are draining.
+//! Tells whether the other workers have the memory for the cells of those that have bad links.
 //!
 //! A recovery puts each lost cell on one worker, whole. That fits if the cell is small, or if the
 //! worker has much room. Otherwise the view may still fit if it is spread evenly over the workers
@@ -8,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skewproof_control::{Change, ControlState, LagChange, Node, ViewId, WorkerId};
+use skewproof_control::{Change, ControlState, LagChange, Node, ViewId};
 use skewproof_join::join_graph;
 use skewproof_net::NodeReport;
 use skewproof_query::Replicas;
@@ -43,37 +42,6 @@ impl<'a> Room<'a> {
     /// Whether the cluster could do with these workers alone.
     pub fn suffices(&self, staying: &BTreeSet<&Node>) -> bool {
         self.views_to_spread(staying).is_some()
-    }
-
-    /// The draining workers that still have cells, if the views would not fit on the others however
-    /// they were spread. Moving those cells would only have a view suspended.
-    pub fn drains_that_must_wait(&self) -> BTreeSet<WorkerId> {
-        let members = &self.state.layout.workers;
-        let work = |node| self.reports.get(node).into_iter().flat_map(|it| &it.views);
-        let draining = members
-            .iter()
-            .filter(|(_, it)| it.draining && work(&it.node).any(|it| it.cells > 0));
-        let draining = BTreeSet::from_iter(draining.map(|(id, _)| *id));
-        if draining.is_empty() {
-            return draining;
-        }
-        let staying = members.values().filter(|it| !it.draining);
-        let limits = staying
-            .clone()
-            .map(|it| Some(self.reports.get(&it.node)?.memory_limit? as f64));
-        // A lone process holds no second copies. A plan may copy fewer rows on fewer workers too, but a
-        // drain that waits harms nothing.
-        let is_last = BTreeSet::from_iter(staying.clone().map(|it| it.node.process())).len() == 1;
-        let least = |(view, sizes): (&ViewId, &Sizes)| {
-            let has_twins = (self.state.layout.views.get(view))
-                .is_some_and(|it| it.options.replicas == Replicas::Two);
-            sizes.values().sum::<f64>() / if is_last && has_twins { 2.0 } else { 1.0 }
-        };
-        let held: f64 = self.sizes().iter().map(least).sum();
-        match limits.sum::<Option<f64>>() {
-            Some(limit) if held > limit * USABLE => draining,
-            _ => BTreeSet::new(),
-        }
     }
 
     /// The views that must be built again to fit on these workers. `None` if they might not fit at all.
@@ -119,7 +87,7 @@ impl<'a> Room<'a> {
         [Vec::new(), large].into_iter().find(|spread| fit(spread))
     }
 
-    fn sizes(&self) -> BTreeMap<ViewId, Sizes<'a>> {
+    pub fn sizes(&self) -> BTreeMap<ViewId, Sizes<'a>> {
         let mut views = BTreeMap::<_, Sizes>::new();
         for (&node, report) in &self.reports {
             for work in report.views.iter().filter(|work| work.limited_bytes > 0) {

@@ -11,10 +11,10 @@ use skewproof_net::PlanStatus;
 
 use crate::Policy;
 use crate::controller::{Review, Stability, ViewController};
+use crate::drains::Drains;
 use crate::liveness::Liveness;
 use crate::overflows::Remedy;
 use crate::placement::CellCounts;
-use crate::room::Room;
 use crate::space::Space;
 use crate::suspects::Suspects;
 
@@ -25,11 +25,13 @@ pub struct Views {
     asked_at: Duration,
     /// The epoch of a layout, and those of its views that are asked at every review.
     unsettled: (u64, Vec<ViewId>),
+    pub drains: Drains,
 }
 
 impl Views {
     /// Gives each new view a controller, and drops those of the views that have gone.
     pub fn adopt(&mut self, layout: &Layout, policy: &Policy) {
+        self.drains.adopt(layout);
         self.controllers
             .retain(|id, _| layout.views.contains_key(id));
         for (&id, deployment) in &layout.views {
@@ -79,8 +81,11 @@ impl Views {
             self.unsettled.1 = views.map(|(id, _)| *id).collect();
         }
         let suspects = Suspects::new(&state.layout, liveness);
-        let needed = Room::new(state, liveness).drains_that_must_wait();
-        let mut loads = CellCounts::with_draining(&state.layout, &suspects, &needed);
+        if is_due || self.drains.are_under_way(&state.layout) {
+            self.drains.review(state, liveness);
+        }
+        let mut loads =
+            CellCounts::with_draining(&state.layout, &suspects, &self.drains.needed(&state.layout));
         loads.space = Space::new(&state.layout, liveness);
         let mut review = Review {
             workers: loads.workers(),
