@@ -324,6 +324,7 @@ These twelve explain most of the design. Read them in this order.
 - [A parameter within an inserted expression was taken for text](bug-inserted-parameters.md)
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
+- [Concurrent updates lost acknowledged writes](bug-lost-updates.md)
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
 - [Three rare forms of input were misread](bug-rare-input.md)
 - [The Python producer took a redirect for success](bug-redirected-producer.md)

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use arrow::array::{Float64Array, RecordBatch};
 use serde::{Deserialize, Serialize};
 use skewproof_control::{Position, none_if_absent};
-use skewproof_input::{Fresh, Malformed, Seen, Unfinished, pack};
+use skewproof_input::{Claims, Fresh, Malformed, Seen, Unfinished, pack};
 use skewproof_query::{Catalog, Input, Marks, Type, View};
 
 use crate::dated_ahead::DatedAhead;
@@ -34,6 +34,9 @@ pub struct PartitionState {
     /// The records in the prefix that are dated in the future. `high_water` does not show their times.
     #[serde(deserialize_with = "none_if_absent")]
     pub dated_ahead: DatedAhead,
+    /// The claims of the commits that are under way at the end of the prefix.
+    #[serde(deserialize_with = "none_if_absent")]
+    pub claims: Claims,
 }
 
 impl PartitionState {
@@ -45,7 +48,7 @@ impl PartitionState {
             .after_checksummed(entry.checksum, entry.bytes.len());
         self.last_entry = entry.checksum;
         match self.unfinished.assemble(entry.bytes)? {
-            Some(whole) => self.seen.admit(whole),
+            Some(whole) => self.seen.admit_under(whole, &mut self.claims),
             None => self.seen.admit(pack(&[])?),
         }
     }

@@ -85,7 +85,9 @@ pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
 pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
-pub use crate::transaction::{Changes, Draft, OwnRecord, OwnRows, Savepoint, Unfinished, Writer};
+pub use crate::transaction::{
+    Changes, Draft, OwnRecord, OwnRows, RowsRead, Savepoint, Turns, Unfinished, Writer, is_conflict,
+};
 
 const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";
 const MAX_WAITING: usize = 4096;

@@ -126,15 +126,21 @@ impl<'a> Remote<'a> {
     /// The counts of each stream that the version holds any input for, by its id.
     pub async fn tallies(self) -> Result<BTreeMap<u64, Tally>, Unavailable> {
         let mut tallies = BTreeMap::<_, Tally>::new();
-        for reply in self.ask_routers(InputQuestion::Tallies).await? {
-            let Reply::Tallies(part) = reply else {
-                return Err(Unavailable(reply.into_error()));
-            };
+        let partitions = 0..self.pin.state.layout.assignment.len() as u32;
+        for part in try_join_all(partitions.map(|it| self.tallies_in(it))).await? {
             for (stream, tally) in part {
                 tallies.entry(stream).or_default().merge(&tally);
             }
         }
         Ok(tallies)
+    }
+
+    /// The counts of each stream within one partition.
+    pub async fn tallies_in(self, partition: u32) -> Result<Vec<(u64, Tally)>, Unavailable> {
+        match self.ask_router(partition, InputQuestion::Tallies).await? {
+            Reply::Tallies(tallies) => Ok(tallies),
+            reply => Err(Unavailable(reply.into_error())),
+        }
     }
 
     async fn ask_routers(self, question: InputQuestion) -> Result<Vec<Reply>, Unavailable> {

@@ -23,6 +23,11 @@ impl Submission {
         self.0.store(true, Ordering::SeqCst);
     }
 
+    /// Call this if all that it has appended is known to have had no effect.
+    pub(crate) fn withdraw(&self) {
+        self.0.store(false, Ordering::SeqCst);
+    }
+
     /// Whether the statement has appended, or begun to.
     pub fn has_begun(&self) -> bool {
         self.0.load(Ordering::SeqCst)

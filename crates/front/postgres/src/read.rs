@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use skewproof_execute::Held;
 use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot, Unfinished};
 use skewproof_query::plan::{Environment, Query, Source};
-use skewproof_query::{Column, Row, SqlError, Type};
+use skewproof_query::{Column, Row, SqlError, Stream, Type};
 use skewproof_serve::{has_threshold, is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
@@ -110,6 +110,20 @@ impl Reading {
     /// Whether `error` says only that a version is gone, and the statement could have any later one.
     pub fn may_move_on(&self, error: &SqlError) -> bool {
         error.code == "40001" && !self.held && self.own_writes.is_none() && self.version().is_some()
+    }
+
+    /// [A number of a table's records](Snapshot::least_record_count) that every later read of this will hold.
+    pub async fn least_record_count(&self, table: &Stream) -> Result<u64, SqlError> {
+        let snapshot = match self.is_fixed() {
+            true => self.snapshot().await?.clone(),
+            false => self.client.snapshot().await?,
+        };
+        Ok(snapshot.least_record_count(table).await)
+    }
+
+    /// Whether it is that of a whole transaction.
+    pub fn is_held(&self) -> bool {
+        self.held
     }
 
     /// The version, if it has been chosen.

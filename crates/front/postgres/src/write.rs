@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_gateway::{Changes, Draft, Writer};
+use skewproof_gateway::{Changes, Draft, RowsRead, Writer};
 use skewproof_input::batch_bytes;
 use skewproof_query::plan::{Query, Source};
 use skewproof_query::{Column, Row, SqlError, Stream, Type};
@@ -68,6 +68,11 @@ pub(crate) async fn run(
             writer.add(&batches)?;
             return outcome(statement, &write, &batches, count);
         };
+        let is_guarded = write.depends_on_rows(reading.is_held());
+        let since = match is_guarded && !draft.is_new_stream(&write.stream) {
+            true => Some(Box::pin(reading.least_record_count(&write.stream)).await?),
+            false => None,
+        };
         let made = make(
             (&write, query),
             (&draft, &mut writer),
@@ -82,8 +87,9 @@ pub(crate) async fn run(
             checked => checked?,
         }
         let made = made?;
-        match statement {
-            ast::Statement::Insert(_) => writer.add(&made.batches)?,
+        match (statement, since) {
+            (ast::Statement::Insert(_), _) => writer.add(&made.batches)?,
+            (_, Some(since)) => writer.replace(&made.batches, since, made.read)?,
             _ => writer.overwrite(&made.batches)?,
         }
         return outcome(statement, &write, &made.batches, made.count);
@@ -167,6 +173,7 @@ struct Made {
     batches: Vec<RecordBatch>,
     count: usize,
     new_keys: BTreeSet<Row>,
+    read: RowsRead,
 }
 
 /// Turns the rows of a statement's query into records. A row takes many times the memory of its record,
@@ -184,10 +191,21 @@ async fn convert(
     loop {
         let (write, columns, zone) = (write.clone(), found.columns.clone(), settings.zone());
         let part = async move {
+            let table = write
+                .stream
+                .table
+                .as_ref()
+                .filter(|_| write.depends_on_rows(true));
+            let read = table.map(|it| RowsRead::new(it, &rows)).unwrap_or_default();
             let mut records = zone.bind(|| write.records(&columns, rows))?;
-            Ok((records.batches.take()?, records.count, records.new_keys))
+            Ok((
+                records.batches.take()?,
+                records.count,
+                records.new_keys,
+                read,
+            ))
         };
-        let (batches, count, mut new_keys) = engine.apart(part).await?;
+        let (batches, count, mut new_keys, read) = engine.apart(part).await?;
         bytes += batches.iter().map(batch_bytes).sum::<usize>();
         if bytes > MAX_WRITTEN_BYTES {
             return Err(too_much_written());
@@ -195,6 +213,7 @@ async fn convert(
         writer.hold(bytes)?;
         made.batches.extend(batches);
         made.count += count;
+        made.read.extend(read);
         made.new_keys.append(&mut new_keys);
         rows = match &mut found.flow {
             Some(flow) => flow.take_part(PART_BYTES).await?,

@@ -26,7 +26,10 @@ impl Selection {
         keys: &[&Row],
         columns: &[usize],
     ) -> impl Iterator<Item = Self> {
-        let key_columns = view.table().map_or(&[][..], |table| &table.key);
+        let key_columns = match view.table() {
+            Some(table) if table.key.is_empty() => vec![table.columns.len()],
+            table => table.map(|it| it.key.clone()).unwrap_or_default(),
+        };
         let wanted = Vec::from_iter(key_columns.iter().chain(columns).copied());
         keys.chunks(KEYS_IN_A_READ).map(move |keys| {
             let column = |at: usize| Expr::Column(at, view.columns[at].ty);

@@ -51,6 +51,7 @@ impl Discards {
     }
 
     /// How many of a request's records were discarded, unless its entry is not among those kept.
+    /// For a commit or a claim, the number [stands for its verdict](crate::Verdict::from_discards).
     pub fn of(&self, request: RequestId) -> Option<u64> {
         let mut requests = self.entries.get(&request.entry)?.iter();
         Some(requests.find(|it| it.0 == request).map_or(0, |it| it.1))
@@ -59,21 +60,23 @@ impl Discards {
 
 fn requests_with_duplicates(fresh: &Fresh) -> Vec<(RequestId, u64)> {
     let (mut found, mut counts) = (Vec::new(), BTreeMap::<u64, u32>::new());
-    for (section, kept) in fresh.entry.sections.iter().zip(&fresh.rows) {
+    for (at, (section, kept)) in fresh.entry.sections.iter().zip(&fresh.rows).enumerate() {
         let (index, mut start) = (counts.entry(section.stream).or_default(), 0);
-        for run in &section.runs {
+        for (run_at, run) in section.runs.iter().enumerate() {
             let end = start + run.rows as usize;
             let later = &kept[kept.partition_point(|rows| rows.end <= start)..];
             let within = later.iter().take_while(|rows| rows.start < end);
             let lengths = within.map(|rows| rows.end.min(end) - rows.start.max(start));
             let duplicates = run.rows as usize - lengths.sum::<usize>();
+            let verdict = fresh.verdicts.get(&(at, run_at));
+            let duplicates = verdict.map_or(duplicates as u64, |it| it.code());
             if duplicates > 0 {
                 let request = RequestId {
                     entry: fresh.entry.stamp.id,
                     stream: section.stream,
                     index: *index,
                 };
-                found.push((request, duplicates as u64));
+                found.push((request, duplicates));
             }
             (*index, start) = (*index + 1, end);
         }

@@ -314,24 +314,44 @@ impl Entry {
         &self,
         is_wanted: impl Fn(u64, usize) -> bool,
     ) -> Result<impl Iterator<Item = Result<RecordBatch, Malformed>>, Malformed> {
-        let columns: Vec<Vec<Column<&[u8]>>> =
-            postcard::from_bytes(&self.columns).map_err(Malformed::new)?;
-        if columns.len() != self.sections.len() {
-            return Err(Malformed::new("the manifest does not match the columns"));
-        }
-        let decode = move |(section, columns): (&Section, Vec<Column<&[u8]>>)| {
-            let (rows, mut allowance) = (section.rows(), Allowance::new());
-            let decoded = columns.into_iter().enumerate().map(|(index, column)| {
-                match is_wanted(section.stream, index) {
-                    true => column.decode(rows, &mut allowance),
-                    false => Ok(column.pass_over(rows)),
-                }
-            });
-            let (fields, arrays): (Vec<_>, Vec<_>) = decoded.collect::<Result<_, _>>()?;
-            let options = RecordBatchOptions::new().with_row_count(Some(rows));
-            RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
-                .map_err(Malformed::new)
+        let decode = move |(section, columns): (&Section, _)| {
+            decode_section(section, columns, |slot| is_wanted(section.stream, slot))
         };
-        Ok(self.sections.iter().zip(columns).map(decode))
+        Ok(self.sections.iter().zip(self.parse_columns()?).map(decode))
     }
+
+    /// The records of the section with this index. Only the columns in `slots` have values.
+    pub fn batch(&self, section: usize, slots: &[usize]) -> Result<RecordBatch, Malformed> {
+        let columns = self.parse_columns()?.swap_remove(section);
+        decode_section(&self.sections[section], columns, |slot| {
+            slots.contains(&slot)
+        })
+    }
+
+    fn parse_columns(&self) -> Result<Vec<Packed<'_>>, Malformed> {
+        let columns: Vec<Packed> = postcard::from_bytes(&self.columns).map_err(Malformed::new)?;
+        match columns.len() == self.sections.len() {
+            true => Ok(columns),
+            false => Err(Malformed::new("the manifest does not match the columns")),
+        }
+    }
+}
+
+/// The columns of one section, as they are in its entry.
+type Packed<'a> = Vec<Column<'a, &'a [u8]>>;
+
+fn decode_section(
+    section: &Section,
+    columns: Packed,
+    is_wanted: impl Fn(usize) -> bool,
+) -> Result<RecordBatch, Malformed> {
+    let (rows, mut allowance) = (section.rows(), Allowance::new());
+    let decoded = (columns.into_iter().enumerate()).map(|(slot, column)| match is_wanted(slot) {
+        true => column.decode(rows, &mut allowance),
+        false => Ok(column.pass_over(rows)),
+    });
+    let (fields, arrays): (Vec<_>, Vec<_>) = decoded.collect::<Result<_, _>>()?;
+    let options = RecordBatchOptions::new().with_row_count(Some(rows));
+    RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
+        .map_err(Malformed::new)
 }

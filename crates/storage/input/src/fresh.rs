@@ -3,13 +3,14 @@
 //! They stay packed until they are used. That halves the memory that waits for a cut, and whoever
 //! uses them decodes only the columns that it reads, and finds those still in the processor's cache.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 
-use crate::Malformed;
 use crate::entry::Entry;
+use crate::{Malformed, Verdict};
 
 /// More than the largest request takes, with the others that may share its entry.
 const MAX_ORDINARY_BYTES: usize = 32 << 20;
@@ -22,6 +23,8 @@ pub struct Fresh {
     pub(crate) rows: Vec<Vec<Range<usize>>>,
     /// For each section, how many records its stream already had in this partition.
     pub(crate) positions: Vec<u64>,
+    /// Those on its commits and claims, by the indexes of a section and of one of its runs.
+    pub(crate) verdicts: BTreeMap<(usize, usize), Verdict>,
 }
 
 impl Fresh {
@@ -87,6 +90,7 @@ impl Fresh {
             entry,
             rows: vec![rows],
             positions: vec![position],
+            verdicts: BTreeMap::new(),
         };
         Ok(parts.map(part).collect())
     }

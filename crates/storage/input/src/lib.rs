@@ -10,11 +10,13 @@
 
 mod appender;
 mod block;
+mod claims;
 mod column;
 mod discards;
 mod entry;
 mod flat;
 mod fresh;
+mod guard;
 mod meter;
 mod packed;
 mod pieces;
@@ -27,12 +29,17 @@ mod topic_place;
 mod vectors;
 mod words;
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
+use arrow::datatypes::Schema;
 
 pub use appender::{Appender, Receipt, Refusal};
+pub use claims::Claims;
 pub use discards::{Discards, RequestId};
 pub use entry::{Stamp, pack, pack_stamped, unpack};
 pub use fresh::Fresh;
+pub use guard::{Claim, Guard, Verdict, key_hashes};
 pub use meter::{Meter, Tally};
 pub use pieces::Unfinished;
 pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
@@ -66,6 +73,17 @@ pub struct Records {
 }
 
 impl Records {
+    /// A request that has no records.
+    pub fn none(stream: u64, producer: Producer) -> Self {
+        Self {
+            stream,
+            producer,
+            sequence: 0,
+            skipped: 0,
+            batch: RecordBatch::new_empty(Arc::new(Schema::empty())),
+        }
+    }
+
     /// The size before compression.
     pub fn bytes(&self) -> usize {
         batch_bytes(&self.batch) + self.producer.bytes()

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
-use crate::{TopicNote, TopicPlace};
+use crate::{Guard, TopicNote, TopicPlace};
 
 /// The user that every client is where security is off.
 pub const DEFAULT_USER: &str = "skewproof";
@@ -42,6 +42,8 @@ pub enum Producer {
     },
     /// A note about the [`Self::Topic`] of this id and partition. Users do not see it.
     TopicNote(u128, i32, Arc<TopicNote>),
+    /// Unnumbered records that enter only on a condition. They are placed and counted as [`Self::ALL`].
+    Guarded(Guard),
 }
 
 impl Producer {
@@ -57,14 +59,25 @@ impl Producer {
 
     /// Whether its records are numbered by the duplicate filter, and not by their sender.
     pub fn is_unnumbered(&self) -> bool {
-        matches!(self, Self::Unnumbered { .. })
+        matches!(self, Self::Unnumbered { .. } | Self::Guarded(_))
+    }
+
+    /// The producer under which its records are counted.
+    pub(crate) fn counted_as(&self) -> Self {
+        match self {
+            Self::Guarded(_) => Self::ALL,
+            other => other.clone(),
+        }
     }
 
     /// The user that it belongs to. The engine's own producers have none.
     pub fn user(&self) -> Option<&Arc<str>> {
         match self {
             Self::Client { user, .. } => Some(user),
-            Self::Topic { .. } | Self::Unnumbered { .. } | Self::TopicNote(..) => None,
+            Self::Topic { .. }
+            | Self::Unnumbered { .. }
+            | Self::TopicNote(..)
+            | Self::Guarded(_) => None,
         }
     }
 
@@ -74,6 +87,7 @@ impl Producer {
             Self::Client { name, .. } => name.clone(),
             Self::Topic { id, partition } => format!("kafka-{id:032x}-{partition}").into(),
             Self::Unnumbered { slot } => format!("unnumbered-{slot}").into(),
+            Self::Guarded(_) => Self::ALL.name(),
             Self::TopicNote(id, partition, note) => {
                 format!("kafka-{id:032x}-{partition}-{note:?}").into()
             }
@@ -84,7 +98,10 @@ impl Producer {
     pub fn shown(&self, number: u64) -> u64 {
         match self {
             Self::Topic { .. } => TopicPlace::from_number(number).offset(),
-            Self::Client { .. } | Self::Unnumbered { .. } | Self::TopicNote(..) => number,
+            Self::Client { .. }
+            | Self::Unnumbered { .. }
+            | Self::TopicNote(..)
+            | Self::Guarded(_) => number,
         }
     }
 
@@ -92,7 +109,10 @@ impl Producer {
     pub(crate) fn bytes(&self) -> usize {
         match self {
             Self::Client { user, name } => user.len() + name.len(),
-            Self::Topic { .. } | Self::Unnumbered { .. } => size_of::<Self>(),
+            Self::Guarded(Guard::Claim(claim, _)) => {
+                size_of::<Self>() + claim.keys.as_deref().map_or(0, size_of_val)
+            }
+            Self::Topic { .. } | Self::Unnumbered { .. } | Self::Guarded(_) => size_of::<Self>(),
             Self::TopicNote(..) => size_of::<Self>() + size_of::<TopicNote>(),
         }
     }
@@ -104,6 +124,7 @@ impl Producer {
                 [&b"t"[..], &id.to_le_bytes(), &partition.to_le_bytes()].concat()
             }
             Self::Unnumbered { slot } => vec![b'u', *slot],
+            Self::Guarded(_) => return Self::ALL.hash(seed, stream),
         };
         // The first argument selects one of many independent hash functions. Fingerprints use the
         // low numbers and must stay secret. Users see this hash, so it uses the high numbers.

@@ -1,9 +1,5 @@
 //! What becomes of records that have been handed to an [`Appender`](crate::Appender).
 
-use std::sync::Arc;
-
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
@@ -38,14 +34,7 @@ impl Doubt {
     /// An entry with the same id and no records. If the failed one comes after it in the partition, the
     /// duplicate filter takes that for a repeat, and discards its unnumbered records.
     pub fn voiding_entry(&self) -> Result<Bytes, Malformed> {
-        let nothing = Records {
-            stream: self.stream,
-            producer: Producer::ALL,
-            sequence: 0,
-            skipped: 0,
-            batch: RecordBatch::new_empty(Arc::new(Schema::empty())),
-        };
-        pack_stamped(&[nothing], self.stamp)
+        pack_stamped(&[Records::none(self.stream, Producer::ALL)], self.stamp)
     }
 }
 

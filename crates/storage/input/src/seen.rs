@@ -11,15 +11,19 @@
 //! Records without sequence numbers cannot be deduplicated when their sender retries. But an append
 //! that reported failure may also land in the log twice, so the filter remembers the ids of the
 //! latest entries that had such records.
+//!
+//! It also leaves out the guarded commits that [`Claims`] does not let in.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
 
-use crate::entry::{Entry, Section};
-use crate::{Fresh, Malformed, Producer, Tally};
+use crate::claims::{Moment, SectionKeys};
+use crate::entry::Entry;
+use crate::{Claims, Fresh, Malformed, Producer, Tally, Verdict};
 
 /// How many entry ids are remembered. A gateway takes at least 20 s to write that many small
 /// entries to a partition, and an append is abandoned after 5 s.
@@ -64,21 +68,34 @@ pub struct Progress {
 impl Seen {
     /// The entry's records that have not been seen before. An error changes nothing.
     pub fn admit(&mut self, entry: Bytes) -> Result<Fresh, Malformed> {
+        self.admit_under(entry, &mut Claims::default())
+    }
+
+    /// The same in a partition that may have guarded commits. `claims` must have been given the same entries.
+    pub fn admit_under(&mut self, entry: Bytes, claims: &mut Claims) -> Result<Fresh, Malformed> {
         let entry = Entry::open(entry)?;
+        claims.age(entry.stamp.time_micros);
         let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
         let is_repeat =
             runs.any(|run| run.producer.is_unnumbered()) && self.note_entry(entry.stamp.id);
-        let note = |section: &Section| {
-            let stream = self.streams.entry(section.stream).or_default();
+        let mut verdicts = BTreeMap::new();
+        let note = |at: usize| {
+            let stream = self.streams.entry(entry.sections[at].stream).or_default();
             let position = stream.tally.records.total();
-            let rows = stream.note(section, entry.stamp.time_micros, is_repeat);
+            let rows = stream.note(
+                SectionKeys::new(&entry, at),
+                is_repeat,
+                claims,
+                &mut verdicts,
+            );
             (rows, position)
         };
-        let (rows, positions) = entry.sections.iter().map(note).unzip();
+        let (rows, positions) = (0..entry.sections.len()).map(note).unzip();
         Ok(Fresh {
             entry,
             rows,
             positions,
+            verdicts,
         })
     }
 
@@ -147,12 +164,34 @@ impl Seen {
 impl StreamSeen {
     /// Marks a section's numbers as seen, and returns the rows of those that were new. `is_repeat`
     /// says that the log has repeated the whole entry.
-    fn note(&mut self, section: &Section, time_micros: i64, is_repeat: bool) -> Vec<Range<usize>> {
+    fn note(
+        &mut self,
+        mut keys: SectionKeys,
+        is_repeat: bool,
+        claims: &mut Claims,
+        verdicts: &mut BTreeMap<(usize, usize), Verdict>,
+    ) -> Vec<Range<usize>> {
+        let section = &keys.entry.sections[keys.section];
+        let time_micros = keys.entry.stamp.time_micros;
         let mut fresh: Vec<Range<usize>> = Vec::new();
         let mut first_row = 0;
-        let runs = section.runs.iter();
-        for run in runs.filter(|run| run.rows > 0 || run.skipped > 0) {
-            let seen = self.producers.entry(run.producer.clone()).or_default();
+        for (index, run) in section.runs.iter().enumerate() {
+            let mut enters = run.rows > 0 || run.skipped > 0;
+            if let (Producer::Guarded(guard), false) = (&run.producer, is_repeat) {
+                let moment = Moment {
+                    table: section.stream,
+                    records: self.tally.records.total(),
+                    time_micros,
+                };
+                let verdict = claims.judge(guard, moment);
+                verdicts.extend(verdict.map(|it| ((keys.section, index), it)));
+                enters &= verdicts.values().next_back() == Some(&Verdict::Unchanged);
+            }
+            if !enters {
+                first_row += run.rows as usize;
+                continue;
+            }
+            let seen = self.producers.entry(run.producer.counted_as()).or_default();
             let rows = u64::from(run.rows);
             let numbers = match (run.producer.is_unnumbered(), is_repeat) {
                 (true, true) => 0..0,
@@ -171,6 +210,9 @@ impl StreamSeen {
                     _ => fresh.push(row(new.start)..row(new.end)),
                 }
             });
+            if admitted > 0 {
+                claims.notice(&mut keys, first_row..first_row + run.rows as usize);
+            }
             seen.duplicates += rows - admitted;
             self.tally.records.add(admitted, time_micros);
             self.tally.duplicates.add(rows - admitted, time_micros);

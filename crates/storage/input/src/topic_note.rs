@@ -82,7 +82,7 @@ impl TopicSummaries {
             let (id, partition, note) = match progress.producer {
                 Producer::Topic { id, partition } => (id, partition, TopicNote::Generation(0)),
                 Producer::TopicNote(id, partition, ref note) => (id, partition, **note),
-                Producer::Client { .. } | Producer::Unnumbered { .. } => {
+                Producer::Client { .. } | Producer::Unnumbered { .. } | Producer::Guarded(_) => {
                     shown.push(progress);
                     continue;
                 }

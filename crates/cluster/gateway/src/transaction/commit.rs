@@ -5,17 +5,21 @@
 //! taken in the order of `order.rs`, after every check that can be made beforehand. Once one has been
 //! taken, the only error is [`OUTCOME_UNKNOWN`].
 
+use std::collections::BTreeMap;
+
 use arrow::array::RecordBatch;
 use skewproof_control::timing;
-use skewproof_input::{MAX_RECORDS_BYTES, Receipt, Records, Refusal};
+use skewproof_input::{Guard, MAX_RECORDS_BYTES, Producer, Receipt, Records, Refusal, Verdict};
 use skewproof_net::lock;
 use skewproof_query::SqlError;
 use tokio::time::{Instant, sleep};
 
+use super::conflicts::Condition;
 use super::order::{Step, in_order};
 use super::unfinished::Underway;
-use super::{Changes, Held, Targets, UNSAVED, unsaved};
+use super::{Changes, Held, Targets, Turns, UNSAVED, unsaved};
 use crate::ingest::Deletions;
+use crate::submission::outcome_unknown;
 use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
 /// A commit that is under way.
@@ -23,6 +27,9 @@ struct Commit<'a> {
     changes: &'a Changes,
     submission: &'a Submission,
     steps_taken: usize,
+    /// By the ids of their tables.
+    conditions: BTreeMap<u64, Condition>,
+    turns: &'a mut Turns,
     /// What those steps have created.
     created: Targets,
     /// Of the records that are saved, and that reads may not see yet.
@@ -38,7 +45,10 @@ impl Changes {
 
     /// Saves them all, and returns once a read on any gateway would see them. If this fails or is
     /// interrupted, the caller must [roll back](Self::roll_back) what is left.
-    pub async fn commit(&self, submission: &Submission) -> Result<(), SqlError> {
+    ///
+    /// After a [conflict](super::is_conflict), `turns` holds other commits of those rows back, so a lone
+    /// statement that is run again at once, with the same `turns`, does not lose to them twice.
+    pub async fn commit(&self, submission: &Submission, turns: &mut Turns) -> Result<(), SqlError> {
         if let Some(earlier) = self.unfinished() {
             earlier.until_ended(&self.0.client).await.map_err(unsaved)?;
         }
@@ -58,14 +68,25 @@ impl Changes {
         for written in written.iter().filter(|it| it.has_records()) {
             written.check_versions().await?;
         }
+        let conditions = written.iter().filter_map(Condition::of);
+        let conditions = BTreeMap::from_iter(conditions.map(|it| (it.stream.id, it)));
+        let steps = Box::pin(in_order(definitions, written)).await?;
+        if steps.len() > 1 {
+            // A conflict must show before the first step. All commits claim tables in the same order.
+            for condition in conditions.values() {
+                Box::pin(turns.take(&self.0.client, condition)).await?;
+            }
+        }
         let mut commit = Commit {
+            conditions,
+            turns,
             changes: self,
             submission,
             steps_taken: 0,
             created: Targets::new(),
             receipt: None,
         };
-        for step in Box::pin(in_order(definitions, written)).await? {
+        for step in steps {
             let outcome = Box::pin(commit.take(step)).await;
             outcome.map_err(|error| commit.explain(error))?;
         }
@@ -130,33 +151,58 @@ impl Commit<'_> {
                 if batches.is_empty() {
                     return Ok(());
                 }
-                let saving = self.save(stream, batches, is_large || self.steps_taken > 0);
-                self.receipt = Some(saving.await.map_err(refused)?);
+                let may_wait = is_large || self.steps_taken > 0;
+                self.receipt = Some(match self.conditions.remove(&stream) {
+                    Some(condition) => {
+                        Box::pin(self.save_if(&condition, batches, may_wait)).await?
+                    }
+                    None => {
+                        let records =
+                            requests(stream, self.client().unnumbered_producer(), batches);
+                        self.save(&records, may_wait).await.map_err(refused)?
+                    }
+                });
             }
         }
         self.steps_taken += 1;
         Ok(())
     }
 
+    /// Sends the records until routers let them in, or `condition` is found false.
+    async fn save_if(
+        &mut self,
+        condition: &Condition,
+        batches: Vec<RecordBatch>,
+        may_wait: bool,
+    ) -> Result<(Receipt, Underway), SqlError> {
+        let (client, table) = (&self.changes.0.client, condition.stream.id);
+        let mut records = requests(table, Producer::Guarded(Guard::Continued), batches);
+        loop {
+            records[0].producer = Producer::Guarded(self.turns.guard(condition).await);
+            let (receipt, underway) = self.save(&records, may_wait).await.map_err(refused)?;
+            if client.verdict(receipt).await.map_err(outcome_unknown)? == Verdict::Unchanged {
+                self.turns.finish(table);
+                return Ok((receipt, underway));
+            }
+            underway.finish();
+            if self.steps_taken == 0 {
+                self.submission.withdraw();
+            }
+            self.turns.take(client, condition).await?;
+        }
+    }
+
     /// Overload refuses a few records at once. Many wait a while, since they are costly to send again,
     /// and the cause is often the statement before. So do those that others have gone ahead of.
     async fn save(
         &self,
-        stream: u64,
-        batches: Vec<RecordBatch>,
+        records: &[Records],
         may_wait: bool,
     ) -> Result<(Receipt, Underway), Refusal> {
-        let (client, patience) = (self.client(), Patience::new());
-        let records = Vec::from_iter(batches.into_iter().map(|batch| Records {
-            stream,
-            producer: client.unnumbered_producer(),
-            sequence: 0,
-            skipped: 0,
-            batch,
-        }));
+        let patience = Patience::new();
         self.submission.begin();
         loop {
-            match self.changes.save_and_follow(records.clone()).await {
+            match self.changes.save_and_follow(records.to_vec()).await {
                 Err(Refusal::Overloaded(_)) if may_wait && patience.wait().await => {}
                 outcome => return outcome,
             }
@@ -202,6 +248,16 @@ impl Patience {
         sleep(timing::MAX_READ_RETRY_PAUSE).await;
         Instant::now() < self.0
     }
+}
+
+fn requests(stream: u64, producer: Producer, batches: Vec<RecordBatch>) -> Vec<Records> {
+    Vec::from_iter(batches.into_iter().map(|batch| Records {
+        stream,
+        producer: producer.clone(),
+        sequence: 0,
+        skipped: 0,
+        batch,
+    }))
 }
 
 fn refused(refusal: Refusal) -> SqlError {

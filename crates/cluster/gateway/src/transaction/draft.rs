@@ -62,7 +62,8 @@ impl Draft {
         (self.tried.base.view(&view.name)).is_none_or(|old| old.id != view.id)
     }
 
-    pub(super) fn is_new_stream(&self, stream: &Stream) -> bool {
+    /// Whether the transaction has created `stream`.
+    pub fn is_new_stream(&self, stream: &Stream) -> bool {
         stream.id > self.tried.base.last_id
     }
 

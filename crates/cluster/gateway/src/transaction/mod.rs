@@ -1,17 +1,19 @@
 //! Holds a transaction's definitions and records in the gateway until it commits.
 //!
 //! Nothing reaches the log before [`Changes::commit`]. So a rollback, a hang-up and the loss of this
-//! gateway all leave the cluster as it was, and there is nothing to undo. Nothing is locked either:
-//! what others do meanwhile may make the commit fail, but never makes it wait.
+//! gateway all leave the cluster as it was, and there is nothing to undo. Nothing is locked until then:
+//! what others do meanwhile may make the commit fail, as `conflicts.rs` and `turns.rs` decide.
 //!
 //! `draft.rs` gives the catalog as the transaction sees it, and `own_rows.rs` the rows that it has
 //! written to a table. `writer.rs` adds records, `written.rs` keeps them, and `commit.rs` saves all.
 //! `unfinished.rs` follows the records of a commit that has ended without knowing their fate.
 
 mod commit;
+mod conflicts;
 mod draft;
 mod order;
 mod own_rows;
+mod turns;
 mod unfinished;
 mod writer;
 mod written;
@@ -25,10 +27,12 @@ use skewproof_query::SqlError;
 use skewproof_serve::Claim;
 use tokio::task::JoinSet;
 
+pub use self::conflicts::{RowsRead, is_conflict};
 pub use self::draft::Draft;
 use self::draft::{Definition, Tried};
 pub(crate) use self::draft::{Targets, check_targets};
 pub use self::own_rows::{OwnRecord, OwnRows};
+pub use self::turns::Turns;
 pub(crate) use self::unfinished::Abandoned;
 pub use self::unfinished::Unfinished;
 pub use self::writer::Writer;

@@ -80,7 +80,7 @@ pub(super) struct Underway {
 }
 
 impl Underway {
-    /// Says that reads see them.
+    /// Says that reads see them, or that routers have discarded them.
     pub fn finish(mut self) {
         self.write = None;
     }

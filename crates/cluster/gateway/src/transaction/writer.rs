@@ -9,6 +9,7 @@ use arrow::array::RecordBatch;
 use skewproof_query::{SqlError, Stream, View};
 use skewproof_serve::Account;
 
+use super::conflicts::{Basis, RowsRead};
 use super::written::{Place, Source, Written};
 use super::{Changes, Draft, unsaved};
 
@@ -85,6 +86,24 @@ impl Writer {
     /// The same for an UPDATE, a DELETE or a TRUNCATE.
     pub fn overwrite(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
         self.append(batches, batches.iter().any(|it| it.num_rows() > 0))
+    }
+
+    /// Like [`Self::overwrite`], but the commit fails if any of `rows` has changed. They were read when the table
+    /// had at least `since` records.
+    pub fn replace(
+        &self,
+        batches: &[RecordBatch],
+        since: u64,
+        rows: RowsRead,
+    ) -> Result<(), SqlError> {
+        self.overwrite(batches)?;
+        let count: usize = batches.iter().map(RecordBatch::num_rows).sum();
+        let mut held = self.changes.held()?;
+        let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
+        let end = written.extent.records;
+        (written.bases)
+            .extend((count > 0).then(|| Arc::new(Basis::new(end - count..end, since, rows))));
+        Ok(())
     }
 
     fn append(&self, batches: &[RecordBatch], destroys_rows: bool) -> Result<(), SqlError> {

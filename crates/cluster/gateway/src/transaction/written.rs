@@ -15,6 +15,7 @@ use skewproof_input::{MAX_TOGETHER_BYTES, Producer, batch_bytes};
 use skewproof_query::{Catalog, Row, SqlError, Stream, Value};
 use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
 
+use super::conflicts::Basis;
 use super::{OwnRows, unsaved};
 
 /// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
@@ -39,6 +40,8 @@ pub(super) struct Written {
     /// The other relations whose rows it has been given.
     pub sources: Vec<Source>,
     pub extent: Extent,
+    /// What its UPDATEs and DELETEs have read, in the order of their records.
+    pub bases: Vec<Arc<Basis>>,
     /// The first few records by their keys, if a statement has read the table.
     pub own_rows: Option<Arc<OwnRows>>,
 }
@@ -93,6 +96,7 @@ impl Written {
             sources: Vec::new(),
             extent: Extent::default(),
             own_rows: None,
+            bases: Vec::new(),
         }
     }
 
@@ -175,7 +179,11 @@ impl Written {
 
     pub fn memory_bytes(&self) -> usize {
         let arrays = self.batches.len() * self.stream.columns.len();
-        self.extent.bytes + arrays * ARRAY_BYTES + self.own_rows.as_ref().map_or(0, |it| it.bytes)
+        let hashes = self.bases.last().map_or(0, |it| it.records.end) * size_of::<[u64; 2]>();
+        self.extent.bytes
+            + hashes
+            + arrays * ARRAY_BYTES
+            + self.own_rows.as_ref().map_or(0, |it| it.bytes)
     }
 
     /// The stream in `catalog` that these records are meant for.
@@ -257,6 +265,8 @@ impl Written {
     pub fn truncate(&mut self, extent: Extent) {
         self.batches.truncate(extent.batches);
         self.sources.truncate(extent.sources);
+        let kept = (self.bases).partition_point(|it| it.records.end <= extent.records);
+        self.bases.truncate(kept);
         (self.extent, self.unmerged) = (extent, 0);
         self.own_rows.take_if(|it| it.records > extent.records);
     }

@@ -4,7 +4,7 @@ mod transaction;
 
 use std::time::Duration;
 
-use skewproof_gateway::{Changes, Client, Owner, Submission};
+use skewproof_gateway::{Changes, Client, Owner, Submission, Turns, is_conflict};
 use skewproof_query::{Column, SqlError, Type, Value};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Subscription};
@@ -243,17 +243,47 @@ impl Session {
             let draft = Box::pin(self.changes().draft_after(&marker)).await?;
             skewproof_query::contain(|| skewproof_sql::check_zone(draft.catalog(), &sql, &zone))?;
         }
-        match self.is_last && self.transaction.is_none() && self.changes().is_empty() {
+        match self.is_alone() {
             true => self.changes().define_now(&sql, &self.submission).await,
             false => Box::pin(self.changes().define(sql)).await,
         }
     }
 
-    async fn write(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
+    /// Whether the statement that is about to run is a whole transaction.
+    fn is_alone(&self) -> bool {
+        self.is_last && self.transaction.is_none() && self.changes().is_empty()
+    }
+
+    /// A statement that is a whole transaction is run again if another changes one of its rows first.
+    async fn write(&mut self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
+        let changes_rows = matches!(
+            statement,
+            ast::Statement::Update(_) | ast::Statement::Delete(_)
+        );
+        if !changes_rows || !self.is_alone() {
+            return self.write_once(statement).await;
+        }
+        let mut turns = Turns::default();
+        loop {
+            let outcome = self.write_once(statement).await?;
+            match Box::pin(self.changes().commit(&self.submission, &mut turns)).await {
+                Err(error) if is_conflict(&error) && turns.has_time() => self.changes().roll_back(),
+                committed => {
+                    committed?;
+                    self.settings.commit();
+                    return Ok(outcome);
+                }
+            }
+        }
+    }
+
+    async fn write_once(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
-        // An UPDATE that read a held version would undo every change made since.
+        // The client may have computed the new values from what it has read at its held version.
+        let is_held = self.held_version().is_some();
         let reading = || match statement {
             ast::Statement::Insert(_) => self.reading(),
+            ast::Statement::Update(_) | ast::Statement::Delete(_) if is_held => self.reading(),
             _ => self.newest_reading(),
         };
         let writing = write::run(

@@ -6,6 +6,7 @@
 //! COMMIT. Outside BEGIN, one string or one pipeline is an *implicit* transaction, which has changes
 //! but no [`Transaction`].
 
+use skewproof_gateway::Turns;
 use skewproof_query::SqlError;
 use skewproof_serve::Claim;
 use skewproof_sql::ast::{TransactionAccessMode, TransactionMode};
@@ -110,7 +111,9 @@ impl Session {
             return Ok(self.roll_back());
         }
         if !self.changes().is_empty() {
-            self.changes().commit(&self.submission).await?;
+            self.changes()
+                .commit(&self.submission, &mut Turns::default())
+                .await?;
         }
         self.settings.commit();
         Ok("COMMIT")

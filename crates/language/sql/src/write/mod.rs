@@ -1,8 +1,8 @@
 //! Turns `INSERT`, `UPDATE`, `DELETE`, `TRUNCATE` and `COPY ... FROM` into records.
 //!
 //! A statement that depends on stored rows becomes a query, whose rows become puts and deletions.
-//! The caller runs the query at one version, and saves the records. Nothing is locked in between,
-//! so of two statements that change one row at the same time, the one saved last wins.
+//! The caller runs the query at one version, and saves the records. It must also see to it
+//! that the rows have not changed in between.
 
 mod batches;
 mod change;
@@ -132,6 +132,22 @@ impl Write {
                 !targets.iter().any(|it| table.key.contains(it))
             }
             _ => true,
+        }
+    }
+
+    /// Whether its records are right only while the rows that its query found are unchanged. A statement
+    /// that empties a table would delete them whatever they had become, unless it `reads_held_version`.
+    pub fn depends_on_rows(&self, reads_held_version: bool) -> bool {
+        let has_versions = !self.stream.table.as_ref().is_some_and(|it| it.is_ordered());
+        match self.action {
+            Action::Insert(_) | Action::Truncate => false,
+            Action::Update(_) => true,
+            Action::Delete => {
+                let select = self.query.as_ref().and_then(|it| it.body.as_select());
+                let takes_all =
+                    select.is_some_and(|it| it.selection.is_none() && it.from.len() == 1);
+                !takes_all || !self.returning.is_empty() || has_versions || reads_held_version
+            }
         }
     }
 

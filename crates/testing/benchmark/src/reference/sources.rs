@@ -10,7 +10,7 @@ use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_feed::Feed;
-use skewproof_input::{Stamp, Unfinished};
+use skewproof_input::{Claims, Discards, Producer, RequestId, Seen, Stamp, Unfinished, Verdict};
 use skewproof_load::files;
 use skewproof_load::prefix::{Prefix, qualified};
 use skewproof_load::produce::Sending;
@@ -157,6 +157,7 @@ impl Engine {
                 entries: BTreeSet::new(),
                 unfinished: Unfinished::default(),
                 unnumbered: BTreeMap::new(),
+                judge: Default::default(),
             };
             stream::once(filter.read(log.clone(), Partition::input(part as u32)))
                 .try_flatten()
@@ -193,6 +194,8 @@ struct Filter {
     unfinished: Unfinished,
     /// The next number of each producer whose records are numbered by their order in the log.
     unnumbered: BTreeMap<String, u64>,
+    /// The engine's own filter. It is asked only which guarded commits enter.
+    judge: (Seen, Claims),
 }
 
 impl Filter {
@@ -216,9 +219,22 @@ impl Filter {
             return Ok(RecordBatch::new_empty(self.schema.clone()));
         };
         let mut picked = Vec::new();
-        let is_repeat = !self.entries.insert(Stamp::of(entry)?.id);
-        for records in skewproof_input::unpack(entry)? {
-            if records.stream != self.id || (is_repeat && records.producer.is_unnumbered()) {
+        let id = Stamp::of(entry)?.id;
+        let is_repeat = !self.entries.insert(id);
+        let ((seen, claims), mut discards) = (&mut self.judge, Discards::default());
+        discards.note(&seen.admit_under(entry.clone(), claims)?);
+        let (mut requests, mut verdict) = (skewproof_input::unpack(entry)?, None);
+        requests.retain(|it| it.stream == self.id);
+        for (index, records) in (0..).zip(requests) {
+            let request = RequestId {
+                entry: id,
+                stream: self.id,
+                index,
+            };
+            verdict = (discards.of(request).and_then(Verdict::from_discards)).or(verdict);
+            let is_kept_out = matches!(records.producer, Producer::Guarded(_))
+                && (verdict != Some(Verdict::Unchanged) || records.batch.num_rows() == 0);
+            if is_kept_out || (is_repeat && records.producer.is_unnumbered()) {
                 continue;
             }
             let user = records.producer.user().map_or("", |user| user);

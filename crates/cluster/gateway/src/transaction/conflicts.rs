@@ -1,0 +1,240 @@
+//! Keeps an UPDATE or a DELETE from undoing a change that it has not seen.
+//!
+//! The transaction keeps a hash of each row that it changed, as it read it. Routers discard its commit if
+//! those rows *may* have changed. The gateway then claims their keys (see `turns.rs`) and reads them again.
+//! If they are the same it sends the commit again, and otherwise the transaction fails with `40001`.
+
+use std::collections::BTreeSet;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use skewproof_control::timing;
+use skewproof_input::{Claim, key_hashes};
+use skewproof_query::{Row, Selection, SqlError, Stream, Table, Value};
+use tokio::sync::OnceCell;
+use tokio::time::sleep;
+
+use super::written::Written;
+use super::{OwnRows, unsaved};
+use crate::{Client, Snapshot};
+
+const CONFLICT: &str = "could not serialize access due to concurrent update";
+/// So many rows are read again at once.
+const KEYS_AT_ONCE: usize = 8 << 10;
+/// How often a reading is begun, if faults take its version away.
+const READ_TRIES: usize = 5;
+
+/// Whether a transaction has saved nothing, because another changed one of its rows first.
+pub fn is_conflict(error: &SqlError) -> bool {
+    error.code == "40001" && error.message.contains(CONFLICT)
+}
+
+pub(super) fn conflict(stream: &Stream) -> SqlError {
+    unsaved(SqlError::new(
+        "40001",
+        format!("{CONFLICT} of \"{}\"", stream.name),
+    ))
+}
+
+fn hash<'a>(values: impl IntoIterator<Item = &'a Value>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    values.into_iter().for_each(|it| it.hash(&mut hasher));
+    hasher.finish()
+}
+
+/// The rows that a statement changes, as it read them: for each, the hashes of its key and of its values.
+#[derive(Default)]
+pub struct RowsRead(Vec<(u64, u64)>);
+
+impl RowsRead {
+    /// Each of `rows` begins with the columns of the table's view.
+    pub fn new(table: &Table, rows: &[Row]) -> Self {
+        let key = OwnRows::key_columns(table);
+        let hashes = |row: &Row| {
+            let values = row.iter().take(table.columns.len());
+            (hash(key.iter().filter_map(|at| row.get(*at))), hash(values))
+        };
+        Self(rows.iter().map(hashes).collect())
+    }
+
+    /// Adds more rows of the same statement.
+    pub fn extend(&mut self, more: Self) {
+        self.0.extend(more.0);
+    }
+}
+
+/// What one statement's records were computed from. A key that it writes and did not read had no row.
+pub(super) struct Basis {
+    /// Their places among the transaction's records for the table.
+    pub records: Range<usize>,
+    /// The table had at least this many records when it was read.
+    since: u64,
+    rows: RowsRead,
+}
+
+impl Basis {
+    pub fn new(records: Range<usize>, since: u64, mut rows: RowsRead) -> Self {
+        rows.0.sort_unstable();
+        Self {
+            records,
+            since,
+            rows,
+        }
+    }
+
+    fn row(&self, key: u64) -> Option<u64> {
+        let at = self.rows.0.binary_search_by_key(&key, |it| it.0).ok()?;
+        Some(self.rows.0[at].1)
+    }
+}
+
+/// What must still be true of a table when a transaction's records enter it.
+pub(super) struct Condition {
+    pub stream: Arc<Stream>,
+    /// The table had at least this many records when any of the rows was read.
+    pub since: u64,
+    /// The columns of a record that identify its row.
+    key: Vec<usize>,
+    batches: Vec<RecordBatch>,
+    bases: Vec<Arc<Basis>>,
+    dependents: OnceCell<Dependents>,
+}
+
+/// The records that were computed from stored rows. A key's later records were computed from its first.
+#[derive(Default)]
+struct Dependents {
+    /// Says it of each record.
+    is_dependent: Vec<bool>,
+    keys: BTreeSet<u64>,
+}
+
+impl Condition {
+    /// `None` if the records depend on no stored row.
+    pub fn of(written: &Written) -> Option<Self> {
+        let table = (written.stream.table.as_ref()).filter(|_| written.has_records())?;
+        Some(Self {
+            since: written.bases.iter().map(|it| it.since).min()?,
+            stream: written.stream.clone(),
+            key: match table.key.is_empty() {
+                true => vec![table.deleted_column() + 1],
+                false => table.key.clone(),
+            },
+            batches: written.since(0),
+            bases: written.bases.clone(),
+            dependents: OnceCell::new(),
+        })
+    }
+
+    /// A claim on the keys whose rows must not change.
+    pub async fn claim(&self, id: u64) -> Claim {
+        let keys = &self.dependents().await.keys;
+        Claim {
+            id,
+            since: self.since,
+            key_slots: self.key.iter().map(|at| self.stream.slot(*at)).collect(),
+            keys: (keys.len() <= Claim::MAX_KEYS).then(|| keys.iter().copied().collect()),
+        }
+    }
+
+    /// Fails if a row is not as it was read.
+    pub async fn check(&self, client: &Client) -> Result<(), SqlError> {
+        let mut tries_left = READ_TRIES;
+        loop {
+            let snapshot = client.snapshot().await.map_err(unsaved)?;
+            tries_left -= 1;
+            match self.holds_at(&snapshot).await {
+                Ok(true) => return Ok(()),
+                Ok(false) => return Err(conflict(&self.stream)),
+                Err(error) if error.code == "40001" && tries_left > 0 => {}
+                Err(error) => return Err(unsaved(error)),
+            }
+            sleep(timing::MAX_READ_RETRY_PAUSE).await;
+        }
+    }
+
+    fn key_of(&self, batch: &RecordBatch, row: usize) -> Row {
+        let value = |at: &usize| Value::from_array(batch.column(*at), row);
+        self.key.iter().map(value).collect()
+    }
+
+    fn basis_of(&self, record: usize) -> Option<&Arc<Basis>> {
+        let next = self.bases.partition_point(|it| it.records.end <= record);
+        (self.bases.get(next)).filter(|it| it.records.contains(&record))
+    }
+
+    async fn dependents(&self) -> &Dependents {
+        let is_keyless = (self.stream.table.as_ref()).is_some_and(|it| it.key.is_empty());
+        let find = async || {
+            let (mut found, mut met) = (Dependents::default(), BTreeSet::new());
+            for batch in &self.batches {
+                for (row, key) in key_hashes(batch, &self.key).into_iter().enumerate() {
+                    let values = self.key_of(batch, row);
+                    let is_provisional = is_keyless && !matches!(values[..], [Value::Int(0..)]);
+                    let is_dependent = !is_provisional
+                        && met.insert(hash(&values))
+                        && self.basis_of(found.is_dependent.len()).is_some();
+                    found.keys.extend(is_dependent.then_some(key));
+                    found.is_dependent.push(is_dependent);
+                    tokio::task::consume_budget().await;
+                }
+            }
+            found
+        };
+        self.dependents.get_or_init(find).await
+    }
+
+    async fn holds_at(&self, snapshot: &Snapshot) -> Result<bool, SqlError> {
+        let is_dependent = &self.dependents().await.is_dependent;
+        let (mut expected, mut first) = (Vec::new(), 0);
+        for batch in &self.batches {
+            for row in 0..batch.num_rows() {
+                let record = first + row;
+                if let Some(basis) = self.basis_of(record).filter(|_| is_dependent[record]) {
+                    let key = self.key_of(batch, row);
+                    expected.push((basis.row(hash(&key)), key));
+                }
+                if expected.len() == KEYS_AT_ONCE
+                    && !self.finds(snapshot, std::mem::take(&mut expected)).await?
+                {
+                    return Ok(false);
+                }
+            }
+            first += batch.num_rows();
+        }
+        self.finds(snapshot, expected).await
+    }
+
+    /// Whether each key has a row with that hash, or has none where none is expected.
+    async fn finds(
+        &self,
+        snapshot: &Snapshot,
+        expected: Vec<(Option<u64>, Row)>,
+    ) -> Result<bool, SqlError> {
+        let (catalog, own) = (snapshot.catalog(), &self.stream);
+        let now = catalog.streams().find(|it| it.id == own.id);
+        let Some((now, view)) = now.and_then(|it| Some((it, catalog.view(&it.name)?))) else {
+            return Ok(false);
+        };
+        // A column that has been dropped since counts as NULL.
+        let places =
+            Vec::from_iter((0..own.declared_columns().len()).map(|at| now.column_in(own.slot(at))));
+        let columns = Vec::from_iter(places.iter().flatten().copied());
+        let keys = Vec::from_iter(expected.iter().map(|it| &it.1));
+        let lookups = Vec::from_iter(Selection::lookups(view, &keys, &columns));
+        let mut found = BTreeSet::new();
+        for lookup in lookups {
+            for row in snapshot.select(&lookup).await? {
+                let (key, values) = row.split_at(self.key.len());
+                let mut values = values.iter();
+                let value = |place: &Option<usize>| {
+                    place.and_then(|_| values.next()).unwrap_or(&Value::Null)
+                };
+                found.insert((hash(key), hash(places.iter().map(value))));
+            }
+        }
+        let rows = (expected.iter()).filter_map(|(row, key)| Some((hash(key), (*row)?)));
+        Ok(found == BTreeSet::from_iter(rows))
+    }
+}

@@ -1,0 +1,161 @@
+//! The claims that a commit holds on the keys of its rows, and how it waits for their turns.
+//!
+//! The `input` crate's `claims.rs` has the rules that routers apply to them.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use skewproof_follower::home_of;
+use skewproof_input::{Claim, Guard, Producer, Receipt, Records, Refusal, Saving, Verdict};
+use skewproof_query::{SqlError, Stream};
+use tokio::time::{Instant, sleep};
+
+use super::conflicts::{Condition, conflict};
+use super::unsaved;
+use crate::{Client, Snapshot, unavailable};
+
+/// A commit fails once it has contended for its rows for this long.
+const MAX_CONTENDING: Duration = Duration::from_secs(60);
+/// The least pause before a claim that is behind another is logged again.
+const PAUSE: Duration = Duration::from_millis(10);
+
+/// The claims of one transaction, by table. Dropping it releases them.
+#[derive(Default)]
+pub struct Turns {
+    claims: BTreeMap<u64, Turn>,
+    /// Set once the first claim has had its answer.
+    deadline: Option<Instant>,
+}
+
+struct Turn {
+    client: Client,
+    table: u64,
+    partition: u32,
+    claim: Arc<Claim>,
+    round: u32,
+    is_open: bool,
+}
+
+impl Turn {
+    fn log(&self, guard: Guard) -> Result<Saving, Refusal> {
+        let request = Records::none(self.table, Producer::Guarded(guard));
+        (self.client.0.appender).submit(self.partition, vec![request], false)
+    }
+
+    /// Logs the claim. `None` if a fault hides the verdict.
+    async fn renew(&mut self) -> Option<(Receipt, Verdict)> {
+        self.round += 1;
+        let saving = self
+            .log(Guard::Claim(self.claim.clone(), self.round))
+            .ok()?;
+        let receipt = saving.outcome().await.ok()?;
+        Some((receipt, self.client.verdict(receipt).await.ok()?))
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        if self.is_open {
+            // If this is lost, the claim lapses.
+            let _ = self.log(Guard::Release(self.claim.id));
+        }
+    }
+}
+
+impl Turns {
+    /// Whether there is time to contend further.
+    pub fn has_time(&self) -> bool {
+        self.deadline.is_none_or(|it| Instant::now() < it)
+    }
+
+    /// The guard for a commit of `condition`. A claim that an earlier run of the statement has left is
+    /// used if it has the same keys, since this run has read them after it was logged.
+    pub(super) async fn guard(&mut self, condition: &Condition) -> Guard {
+        let table = condition.stream.id;
+        if let Some(turn) = self.claims.get(&table)
+            && turn.claim.keys != condition.claim(turn.claim.id).await.keys
+        {
+            self.claims.remove(&table);
+        }
+        Guard::Commit {
+            since: condition.since,
+            claim: self.claims.get(&table).map(|it| (it.claim.id, it.round)),
+        }
+    }
+
+    /// Notes that the commit has entered `table`, which has ended its claim.
+    pub(super) fn finish(&mut self, table: u64) {
+        if let Some(mut turn) = self.claims.remove(&table) {
+            turn.is_open = false;
+        }
+    }
+
+    /// Returns once other commits of these rows wait for this one. Fails if one of the rows has changed.
+    pub(super) async fn take(
+        &mut self,
+        client: &Client,
+        condition: &Condition,
+    ) -> Result<(), SqlError> {
+        let (stream, table) = (&condition.stream, condition.stream.id);
+        let turn = match self.claims.entry(table) {
+            Entry::Occupied(turn) => turn.into_mut(),
+            Entry::Vacant(place) => place.insert(Turn {
+                client: client.clone(),
+                table,
+                partition: client.guarded_home(stream),
+                claim: Arc::new(condition.claim(client.0.endpoint.unique()).await),
+                round: 0,
+                is_open: true,
+            }),
+        };
+        while self.deadline.is_none_or(|it| Instant::now() < it) {
+            let started = Instant::now();
+            let answer = turn.renew().await;
+            self.deadline.get_or_insert(Instant::now() + MAX_CONTENDING);
+            match answer {
+                Some((_, Verdict::Unchanged)) => return Ok(()),
+                Some((receipt, Verdict::InDoubt)) => {
+                    client.until_visible(receipt).await.map_err(unsaved)?;
+                    return condition.check(client).await;
+                }
+                Some((_, Verdict::Behind)) => {}
+                // While the log does not answer, this fails as soon as any other statement.
+                None => drop(client.fresh_state().await.map_err(unsaved)?),
+            }
+            sleep(started.elapsed().clamp(PAUSE, 100 * PAUSE)).await;
+        }
+        Err(conflict(stream))
+    }
+}
+
+impl Client {
+    /// The partition of all a table's guarded commits.
+    fn guarded_home(&self, table: &Stream) -> u32 {
+        let state = self.0.control.state();
+        home_of(
+            &state,
+            table,
+            &Producer::ALL,
+            state.input_partitions().unwrap_or(1),
+        )
+    }
+
+    /// What routers made of the commit or the claim of `receipt`.
+    pub(super) async fn verdict(&self, receipt: Receipt) -> Result<Verdict, SqlError> {
+        Verdict::from_discards(self.duplicates(receipt).await?)
+            .ok_or_else(|| unavailable("no router remembers the request"))
+    }
+}
+
+impl Snapshot {
+    /// How many records this version holds in the partition of a table's guarded commits. It is 0 if the
+    /// router does not say, which only makes a commit read its rows again.
+    pub async fn least_record_count(&self, table: &Stream) -> u64 {
+        let partition = self.client.guarded_home(table);
+        let tallies = self.client.remote(&self.pin).tallies_in(partition).await;
+        let own = tallies.into_iter().flatten().find(|it| it.0 == table.id);
+        own.map_or(0, |it| it.1.records.total())
+    }
+}

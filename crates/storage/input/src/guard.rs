@@ -1,0 +1,110 @@
+//! What a gateway logs so that a commit enters a table only if the rows that it read are unchanged.
+//!
+//! A commit's [`Guard`] names how many records the table had when it was read, which is enough while
+//! nobody else writes. Otherwise the gateway first logs a [`Claim`] on the rows' keys, and then reads them
+//! again. `claims.rs` decides what becomes of each.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, AsArray, RecordBatch};
+use arrow::datatypes::{DataType, Float64Type};
+use serde::{Deserialize, Serialize};
+use skewproof_hash::Seed;
+
+/// A message about one table, which travels as the [`Producer`](crate::Producer) of a request.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Guard {
+    /// The first request of a commit.
+    Commit {
+        /// The table had at least this many records in the partition when the rows were read.
+        since: u64,
+        /// The id and the round of a claim that was logged before they were read. It ends if the commit enters.
+        claim: Option<(u64, u32)>,
+    },
+    /// A later request of that commit, which shares its verdict.
+    Continued,
+    /// Makes or renews a claim. It has no records. Each *round* has its number, since a failed append may land late.
+    Claim(Arc<Claim>, u32),
+    /// Ends the claim with this id. It has no records.
+    Release(u64),
+}
+
+/// Asks readers to notice records of some keys, and to have other commits of those keys wait.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Claim {
+    /// No other claim has it.
+    pub id: u64,
+    /// As in [`Guard::Commit`].
+    pub since: u64,
+    /// The slots of the table's key.
+    pub key_slots: Vec<usize>,
+    /// Their [hashes](key_hashes), ascending. `None` stands for every key.
+    pub keys: Option<Vec<u64>>,
+}
+
+impl Claim {
+    /// The most keys that fit in a request.
+    pub const MAX_KEYS: usize = 2 << 20;
+
+    /// Whether it has any of `keys`, which are given as its own are.
+    pub(crate) fn meets(&self, keys: Option<&[u64]>) -> bool {
+        let (Some(mut few), Some(mut many)) = (self.keys.as_deref(), keys) else {
+            return true;
+        };
+        if few.len() > many.len() {
+            (few, many) = (many, few);
+        }
+        few.iter().any(|key| many.binary_search(key).is_ok())
+    }
+}
+
+/// What readers made of a commit or a claim.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// No other claim is ahead, and the rows cannot have changed. Only such a commit enters.
+    Unchanged,
+    /// No other claim is ahead, but the rows may have changed.
+    InDoubt,
+    /// Another claim is ahead.
+    Behind,
+}
+
+impl Verdict {
+    /// What stands for it among [`Discards`](crate::Discards). No request has so many records.
+    pub(crate) fn code(self) -> u64 {
+        u64::MAX - self as u64
+    }
+
+    /// The verdict that a count of discards stands for. A repeat of an entry has none.
+    pub fn from_discards(count: u64) -> Option<Self> {
+        let all = [Self::Unchanged, Self::InDoubt, Self::Behind];
+        all.into_iter().find(|it| it.code() == count)
+    }
+}
+
+/// For each record, a hash of these columns that is the same for equal keys. Saved logs depend on it.
+pub fn key_hashes(records: &RecordBatch, columns: &[usize]) -> Vec<u64> {
+    let (seed, mut hashes) = (Seed::default(), vec![0; records.num_rows()]);
+    for array in columns.iter().filter_map(|at| records.columns().get(*at)) {
+        let (data, width) = (array.to_data(), array.data_type().primitive_width());
+        let present = (hashes.iter_mut().enumerate()).filter(|(row, _)| array.is_valid(*row));
+        for (row, hash) in present {
+            let mut add = |bytes: &[u8]| *hash = seed.hash(*hash, bytes);
+            match (array.data_type(), width) {
+                (DataType::Boolean, _) => add(&[array.as_boolean().value(row).into()]),
+                (DataType::Utf8, _) => add(array.as_string::<i32>().value(row).as_bytes()),
+                (DataType::Float64, _) => match array.as_primitive::<Float64Type>().value(row) {
+                    // Zero has two forms and NaN has many, and each is one key.
+                    value if value == 0.0 || value.is_nan() => add(&[value.is_nan().into()]),
+                    value => add(&value.to_le_bytes()),
+                },
+                (_, Some(width)) => {
+                    add(&data.buffers()[0][(data.offset() + row) * width..][..width]);
+                }
+                // Equal numbers without a precision may have different bytes.
+                _ => {}
+            }
+        }
+    }
+    hashes
+}

@@ -1,0 +1,117 @@
+"""An UPDATE or a DELETE does not undo a change that it has not seen, on whichever gateway that was made."""
+
+import random
+from collections import Counter
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+from psycopg import errors
+
+from support.harness import Cluster
+
+
+@pytest.fixture(scope="module")
+def running(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with Cluster(tmp_path_factory.mktemp("updates"), "--gateways", 2, workers=2) as cluster:
+        yield cluster
+
+
+@pytest.fixture(params=["PRIMARY KEY", ""])
+def cluster(running: Cluster, request: pytest.FixtureRequest) -> Cluster:
+    running.sql(f"DROP TABLE IF EXISTS t; CREATE TABLE t (k INT {request.param}, a INT, b INT)")
+    running.sql("INSERT INTO t VALUES (0, 0, 0), (1, 0, 0)")
+    return running
+
+
+@pytest.mark.parametrize("own", ["UPDATE t SET a = 1 WHERE k = 0", "DELETE FROM t WHERE b = 0"])
+def test_the_later_of_two_changes_to_a_row_fails(cluster: Cluster, own: str) -> None:
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; {own}")
+        cluster.sql("UPDATE t SET b = 1 WHERE k = 0", gateway=1)
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("COMMIT")
+    assert cluster.sql("SELECT * FROM t ORDER BY k") == [(0, 0, 1), (1, 0, 0)]
+
+
+def test_a_row_that_changed_after_a_held_version_fails_the_commit(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        cluster.sql("UPDATE t SET a = 5 WHERE k = 0", gateway=1)
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("UPDATE t SET a = 1 WHERE k = 0; COMMIT")
+
+
+def test_changes_to_other_rows_fail_no_commit(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN; INSERT INTO t VALUES (2, 0, 0); UPDATE t SET a = a + 1 WHERE k <> 1")
+        session.execute("UPDATE t SET k = k + 10, a = a + 1 WHERE k <> 1")
+        cluster.sql("UPDATE t SET b = 1 WHERE k = 1", gateway=1)
+        cluster.sql("INSERT INTO t VALUES (3, 0, 0)", gateway=1)
+        session.execute("COMMIT")
+    assert cluster.sql("SELECT * FROM t ORDER BY k") == [(1, 0, 1), (3, 0, 0), (10, 2, 0), (12, 2, 0)]
+
+
+def test_drawn_increments_all_count_beside_a_feed_of_other_keys(cluster: Cluster) -> None:
+    def add(seed: int) -> Counter[tuple[int, str]]:
+        draw = random.Random(seed)
+        cells = [(draw.randrange(2), draw.choice("ab")) for _ in range(15)]
+        with cluster.connect(seed % 2) as session:
+            for key, column in cells:
+                assert session.execute(f"UPDATE t SET {column} = {column} + 1 WHERE k = {key}").rowcount == 1
+        return Counter(cells)
+
+    with ThreadPoolExecutor(4) as pool, cluster.connect() as feed:
+        adders = [pool.submit(add, seed) for seed in range(4)]
+        while not all(adder.done() for adder in adders):
+            feed.execute("INSERT INTO t VALUES (9, 0, 0)")
+    added = sum((adder.result() for adder in adders), Counter())
+    assert cluster.sql("SELECT * FROM t WHERE k < 2 ORDER BY k") == [(k, added[k, "a"], added[k, "b"]) for k in (0, 1)]
+
+
+def test_an_update_undoes_no_put_of_its_key(running: Cluster) -> None:
+    running.sql("CREATE TABLE puts (k INT PRIMARY KEY, a INT, b INT); INSERT INTO puts VALUES (0, 0, 0)")
+    is_over = Event()
+
+    def repeat(statement: str) -> None:
+        with running.connect(1) as session:
+            while not is_over.is_set():
+                session.execute(statement)
+
+    with ThreadPoolExecutor(3) as pool, running.connect() as session:
+        statements = ["UPDATE puts SET a = a + 1 WHERE k = 0"] * 2 + ["INSERT INTO puts VALUES (9, 0, 0)"]
+        others = [pool.submit(repeat, statement) for statement in statements]
+        try:
+            for b in range(30):
+                session.execute(f"INSERT INTO puts VALUES (0, 0, {b})")
+                session.execute("UPDATE puts SET a = a + 1 WHERE k = 0")
+                assert session.execute("SELECT b FROM puts WHERE k = 0").fetchall() == [(b,)]
+        finally:
+            is_over.set()
+    assert [other.exception() for other in others] == [None] * 3
+
+
+def test_increments_of_a_version_all_count(running: Cluster) -> None:
+    running.sql(
+        "CREATE TABLE versions (k INT PRIMARY KEY, v INT) WITH (version_column = 'v'); INSERT INTO versions VALUES (0, 0)"
+    )
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(lambda n: running.sql("UPDATE versions SET v = v + 1", gateway=n % 2), range(40)))
+    assert running.sql("SELECT v FROM versions") == [(40,)]
+
+
+def test_a_conflict_in_the_second_table_saves_nothing_in_the_first(cluster: Cluster) -> None:
+    cluster.sql("DROP TABLE IF EXISTS orders; CREATE TABLE orders (n INT)")
+
+    def order(n: int) -> bool:
+        try:
+            cluster.sql(f"INSERT INTO orders VALUES ({n}); UPDATE t SET a = a + 1 WHERE k = 0", gateway=n % 2)
+        except errors.SerializationFailure:
+            return False
+        return True
+
+    with ThreadPoolExecutor(4) as pool:
+        saved = [(n,) for n, is_saved in enumerate(pool.map(order, range(40))) if is_saved]
+    assert saved and cluster.sql("SELECT n FROM orders ORDER BY n") == saved
+    assert cluster.sql("SELECT a FROM t WHERE k = 0") == [(len(saved),)]
