@@ -45,7 +45,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, History, View};
+use skewproof_query::{Catalog, History, Stream, View};
 
 use crate::checkpoints::Checkpoints;
 use crate::holding::held_streams;
@@ -204,6 +204,11 @@ impl TrimPoint {
     /// Whether some entry of an input partition that follows the prefix `birth` lies before it.
     pub fn is_after(&self, partition: u32, birth: Position) -> bool {
         (self.positions.get(partition as usize)).is_some_and(|it| it.offset > birth.offset)
+    }
+
+    /// Whether all that lies before it has passed the retention of `stream` at the running time `now`.
+    pub fn has_expired(&self, stream: &Stream, now: i64) -> bool {
+        (stream.retention_micros).is_some_and(|it| it <= self.age(now).max(0))
     }
 
     pub(crate) fn age(&self, time_micros: i64) -> i64 {
@@ -465,13 +470,12 @@ impl Retention {
         rules: &Rules,
     ) -> Option<BTreeSet<u64>> {
         let (mut kept, mut kept_values, mut freed_values) = (BTreeSet::new(), 0_u64, 0_u64);
-        let (age, mut frees_a_stream) = (point.age(now), false);
+        let mut frees_a_stream = false;
         for stream in catalog.streams() {
             let before = |point: &TrimPoint| point.records.get(&stream.id).copied().unwrap_or(0);
             let records = before(point).abs_diff(self.origin.as_deref().map_or(0, before));
             let values = records.saturating_mul(stream.columns.len() as u64);
-            let has_expired = stream.retention_micros.is_some_and(|it| it <= age.max(0));
-            if has_expired && !held.contains_key(&stream.id) {
+            if point.has_expired(stream, now) && !held.contains_key(&stream.id) {
                 freed_values = freed_values.saturating_add(values);
                 frees_a_stream |= records > 0 && stream.table.is_none();
             } else if records > 0 {

@@ -235,6 +235,8 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     let (cut, layout) =
         (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.delivered())?;
     let reports = liveness.all().flat_map(|(_, heard)| &heard.report.saved);
+    // A step of archiving may have begun at the same version, and counts records too.
+    let reports = reports.filter(|saved| !matches!(saved.part, CheckpointPart::Archive(_)));
     let reports: BTreeMap<_, _> = (reports.filter(|saved| saved.version == cut.version))
         .map(|saved| (saved.part, saved))
         .collect();

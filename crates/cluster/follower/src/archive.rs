@@ -5,6 +5,11 @@
 //! stream, without duplicates, packed as input entries. Segments expire oldest first, so what is
 //! archived of a stream always ends at the log's origin, and has no gap.
 //!
+//! **Invariant:** each record before the origin is in a segment, or the [marks of what is
+//! gone](PartitionState::marks_of_gone) show it. The index says at which record each stream's segments end,
+//! and whoever reads or extends it [compares](Archive::end_at) that with the origin. So the invariant
+//! does not depend on which streams a move was told to copy, or under which retentions.
+//!
 //! A view that is suspended before its first checkpoint must later be offered all that it was first built
 //! from. That includes the records from the future which the origin kept, so the archive takes those over
 //! when the origin gives them up.
@@ -45,6 +50,10 @@ pub struct Archive {
     /// For each damaged stream, a running time by which all that it has lost had been logged.
     #[serde(deserialize_with = "none_if_absent")]
     lost_until: BTreeMap<u64, i64>,
+    /// For each stream that has segments, how many of its records lie before the end of the last. An index
+    /// of stored format 26 or earlier lacks these, until its segments are [adopted](Self::adopt).
+    #[serde(deserialize_with = "none_if_absent")]
+    ends: BTreeMap<u64, u64>,
 }
 
 /// Where some of a stream's records are.
@@ -54,7 +63,7 @@ pub struct Segment {
     pub blob: Blob,
     /// The times of the first and the last trim point whose records it holds.
     pub times_micros: (i64, i64),
-    /// The stream's high-water marks at the origin that the first of those points replaced.
+    /// High-water marks that cover all the stream's earlier records. `None` says that it has none.
     pub marks_before: Option<Row>,
 }
 
@@ -99,6 +108,44 @@ impl Archive {
     /// Adds a stream's newest segment.
     pub fn push(&mut self, stream: u64, segment: Segment) {
         self.segments.entry(stream).or_default().push(segment);
+    }
+
+    /// Notes that the segments of `stream` now reach `origin`.
+    pub fn note_copied(&mut self, stream: u64, origin: &PartitionState) {
+        self.ends.insert(stream, origin.seen.records(stream));
+    }
+
+    /// Gives up the segments that do not reach `origin`, before which all was logged by `time_micros`.
+    /// Readers count records backwards from there, and would take these for the missing ones.
+    pub fn end_at(&mut self, origin: &PartitionState, time_micros: i64) {
+        self.ends.retain(|id, _| self.segments.contains_key(id));
+        let short = (self.ends.iter()).filter(|(id, end)| origin.seen.records(**id) != **end);
+        for stream in Vec::from_iter(short.map(|(id, _)| *id)) {
+            self.lose(stream, time_micros);
+        }
+    }
+
+    /// Whether an earlier release wrote the segments of `stream`, so that their marks may be too low.
+    pub fn needs_adoption(&self, stream: u64) -> bool {
+        self.segments.contains_key(&stream) && !self.ends.contains_key(&stream)
+    }
+
+    /// Corrects the marks of such segments. `has_gap` says that a count has found records missing.
+    pub fn adopt(&mut self, stream: u64, origin: &PartitionState, has_gap: bool) {
+        let segments = self.segments.get_mut(&stream).map_or(&mut [][..], |it| it);
+        let mut later = origin.marks_of(stream);
+        for at in (0..segments.len()).rev() {
+            let (earlier, segment) = (segments[..at].last(), &segments[at]);
+            // All the segments of one move were given the marks from before its first.
+            let is_too_low = earlier.is_some_and(|earlier| {
+                segment.marks_before.is_none() || earlier.times_micros.1 >= segment.times_micros.0
+            });
+            match has_gap || is_too_low {
+                true => segments[at].marks_before.clone_from(&later),
+                false => later.clone_from(&segment.marks_before),
+            }
+        }
+        self.note_copied(stream, origin);
     }
 
     /// Takes out a stream's newest segment, if records of this time should be added to it.

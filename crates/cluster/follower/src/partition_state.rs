@@ -129,9 +129,19 @@ impl PartitionState {
         marks.of(stream).cloned()
     }
 
+    /// The marks of a stream's records in the prefix, or `None` if there are no records. They are empty
+    /// if nobody noted any times, and then no range is known to have left them behind.
+    pub fn marks_of(&self, stream: u64) -> Option<skewproof_query::Row> {
+        (self.seen.records(stream) > 0)
+            .then(|| self.high_water.of(stream).cloned().unwrap_or_default())
+    }
+
     /// The marks of the records that are gone, if the log starts here and this is its archive.
     pub fn marks_of_gone(&self, archive: &Archive) -> HighWaterMarks {
-        let mut marks = self.high_water.clone();
+        let mut marks = HighWaterMarks::default();
+        for stream in self.seen.streams() {
+            marks.set(stream, self.marks_of(stream));
+        }
         archive.exclude_from(&mut marks);
         marks.raise_to(|stream| archive.dated_ahead(stream, self).expired.of(stream));
         marks

@@ -4,14 +4,17 @@
 //! be kept as new segments. It changes no existing blob, so an attempt that fails or is given up
 //! leaves only garbage. The `control` crate's `retention.rs` says when this is done, and why.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use skewproof_control::{Archiving, Blob, CheckpointPart, ControlState, Position, Saved};
 use skewproof_follower::{Archive, ArchivedEntries, InputReader, PartitionState, Segment};
 use skewproof_log::Log;
+use skewproof_query::Row;
 use skewproof_transfer::{Blobs, Pace};
+
+use crate::origin;
 
 /// Records are packed once they take this much memory, which takes about a millisecond.
 const ENTRY_BYTES: usize = 512 << 10;
@@ -31,8 +34,10 @@ pub struct Archiver {
 /// The records of one stream that are not yet in a blob.
 #[derive(Default)]
 struct OpenSegment {
-    /// The small segment that these entries began as.
-    reopened: Option<Segment>,
+    /// The time of the first trim point whose records it holds.
+    first_time_micros: i64,
+    /// See [`Segment::marks_before`].
+    marks_before: Option<Row>,
     entries: ArchivedEntries,
     batches: Vec<RecordBatch>,
     batch_bytes: usize,
@@ -63,13 +68,23 @@ impl Archiver {
                 }
             }
         }
+        for stream in self.state.catalog.streams() {
+            if let Ok(start) = &start
+                && let Err(why) = origin::adopt(&self.blobs, start, &mut archive, stream.id).await
+            {
+                tracing::error!("a part of the archive of input partition {index} is lost: {why}");
+            }
+        }
         archive.expire(
             &self.state.catalog,
             &self.task.held,
             self.state.clock_micros,
         );
         let point = &self.task.point;
-        let mut end = (point.positions[index], point.partitions[index]);
+        let (mut end, kept) = (
+            (point.positions[index], point.partitions[index]),
+            self.kept_streams(),
+        );
         let start = match start {
             Ok(start) => Some(start),
             // Repeats cannot be told from new records without it, so no view could read those that follow it.
@@ -84,7 +99,8 @@ impl Archiver {
             if !self.task.held.is_empty() {
                 archive.hold_dated_ahead(&self.task.held, &start, &self.blobs.read(end.1).await?);
             }
-            self.copy(start, end, &mut archive).await?;
+            archive.end_at(&start, point.time_micros);
+            self.copy(&kept, start, end.1, &mut archive).await?;
         }
         let bytes = archive.bytes();
         let written = match old.filter(|(old, _)| *old == archive) {
@@ -154,24 +170,38 @@ impl Archiver {
         Ok(None)
     }
 
+    /// The streams whose records must be copied. A retention may have grown since the task was planned. The
+    /// stream's older segments have then been kept, and would be followed by a gap.
+    fn kept_streams(&self) -> BTreeSet<u64> {
+        let (task, now) = (&self.task, self.state.clock_micros);
+        let unexpired =
+            (self.state.catalog.streams()).filter(|it| !task.point.has_expired(it, now));
+        let planned = task.streams.iter().chain(task.held.keys()).copied();
+        unexpired.map(|it| it.id).chain(planned).collect()
+    }
+
     async fn copy(
         &self,
+        kept: &BTreeSet<u64>,
         mut state: PartitionState,
-        (end, saved_end): (Position, Blob),
+        saved_end: Blob,
         archive: &mut Archive,
     ) -> Result<(), String> {
-        let mut open = BTreeMap::new();
-        if !self.task.streams.is_empty() {
-            let end: PartitionState = self.blobs.read(saved_end).await?;
-            let has_records = |id: &&u64| end.seen.records(**id) != state.seen.records(**id);
-            for &stream in self.task.streams.iter().filter(has_records) {
-                open.insert(stream, self.reopen(stream, archive).await);
-            }
+        if kept.is_empty() {
+            return Ok(());
+        }
+        let (mut open, last) = (
+            BTreeMap::new(),
+            self.blobs.read::<PartitionState>(saved_end).await?,
+        );
+        let has_records = |id: &&u64| last.seen.records(**id) != state.seen.records(**id);
+        for &stream in kept.iter().filter(has_records) {
+            open.insert(stream, self.reopen(stream, &state, archive).await);
         }
         if open.is_empty() {
             return Ok(());
         }
-        let start = state.clone();
+        let end = last.position;
         let mut reader = InputReader::new(self.log.clone(), self.partition, &state);
         while state.position.offset < end.offset {
             let entry = reader.next(|| end.offset).await.map_err(text)?;
@@ -184,10 +214,10 @@ impl Archiver {
                             segment.batches.push(batch);
                         }
                     };
-                    let is_kept = |stream, _| self.task.streams.contains(&stream);
+                    let is_kept = |stream, _| kept.contains(&stream);
                     part.decode(is_kept, keep).map_err(text)?;
                     for (stream, segment) in &mut open {
-                        self.flush(*stream, segment, false, &start, archive).await?;
+                        self.flush(*stream, segment, false, &last, archive).await?;
                     }
                 }
                 self.pace.step().await;
@@ -195,19 +225,32 @@ impl Archiver {
         }
         check_position(state.position, end)?;
         for (stream, segment) in &mut open {
-            self.flush(*stream, segment, true, &start, archive).await?;
+            self.flush(*stream, segment, true, &last, archive).await?;
+            archive.note_copied(*stream, &last);
         }
         Ok(())
     }
 
     /// Starts from the stream's last segment if that is small, and can be read.
-    async fn reopen(&self, stream: u64, archive: &mut Archive) -> OpenSegment {
+    async fn reopen(
+        &self,
+        stream: u64,
+        start: &PartitionState,
+        archive: &mut Archive,
+    ) -> OpenSegment {
         let known = self.state.catalog.streams().find(|it| it.id == stream);
         let retention = known.and_then(|known| known.retention_micros);
-        let mut open = OpenSegment::default();
+        let mut open = OpenSegment {
+            first_time_micros: self.task.point.time_micros,
+            marks_before: start.marks_of(stream),
+            ..OpenSegment::default()
+        };
         if let Some(last) = archive.reopen(stream, retention, self.task.point.time_micros) {
             match self.blobs.read(last.blob).await {
-                Ok(entries) => (open.entries, open.reopened) = (entries, Some(last)),
+                Ok(entries) => {
+                    (open.entries, open.marks_before) = (entries, last.marks_before);
+                    open.first_time_micros = last.times_micros.0;
+                }
                 Err(_) => archive.push(stream, last),
             }
         }
@@ -220,7 +263,7 @@ impl Archiver {
         stream: u64,
         open: &mut OpenSegment,
         is_end: bool,
-        start: &PartitionState,
+        end: &PartitionState,
         archive: &mut Archive,
     ) -> Result<(), String> {
         if open.batch_bytes >= ENTRY_BYTES || (is_end && !open.batches.is_empty()) {
@@ -232,10 +275,9 @@ impl Archiver {
         if bytes >= SEGMENT_BYTES || (is_end && bytes > 0) {
             let entries = std::mem::take(&mut open.entries);
             let time = self.task.point.time_micros;
-            let (first_time, marks_before) = match open.reopened.take() {
-                Some(old) => (old.times_micros.0, old.marks_before),
-                None => (time, start.high_water.of(stream).cloned()),
-            };
+            let first_time = std::mem::replace(&mut open.first_time_micros, time);
+            // The next segment may be reopened by a later move, and so outlive this one.
+            let marks_before = std::mem::replace(&mut open.marks_before, end.marks_of(stream));
             let segment = Segment {
                 blob: self.blobs.write(self.task.version, entries).await?,
                 times_micros: (first_time, time),

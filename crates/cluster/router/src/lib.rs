@@ -13,6 +13,8 @@
 //! `derived` carries the changes of one view to another.
 
 mod archiver;
+#[cfg(test)]
+mod archiver_tests;
 mod background;
 mod credit;
 mod crew;

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use skewproof_control::{Blob, ControlState, ViewId, timing};
-use skewproof_follower::{Archive, PartitionState};
+use skewproof_follower::{Archive, ArchivedEntries, PartitionState, Segment};
 use skewproof_query::View;
 use skewproof_transfer::Blobs;
 
@@ -21,21 +21,56 @@ pub async fn read(
 ) -> Result<(PartitionState, Archive), String> {
     let origin = blobs.read::<PartitionState>(origin).await;
     let origin = origin.map_err(|why| unreadable("new start", &why))?;
-    let archive = match index {
+    let mut archive = match index {
         Some(index) => (blobs.read(index).await).map_err(|why| unreadable("archive", &why))?,
         None => Archive::default(),
     };
+    archive.end_at(&origin, i64::MAX);
     Ok((origin, archive))
 }
 
-/// The same, but fails if `view` may need, at `time_micros`, records that are gone.
+/// Checks the segments of `stream`, if an earlier release wrote them. It may have left records out, so
+/// those that claim to be all of them are counted.
+pub async fn adopt(
+    blobs: &Blobs,
+    origin: &PartitionState,
+    archive: &mut Archive,
+    stream: u64,
+) -> Result<(), String> {
+    if archive.needs_adoption(stream) {
+        let segments = archive.of(stream);
+        let has_gap = segments[0].marks_before.is_none()
+            && count(blobs, segments).await? != origin.seen.records(stream);
+        archive.adopt(stream, origin, has_gap);
+    }
+    Ok(())
+}
+
+/// How many records `segments` hold, unless one is beyond repair.
+async fn count(blobs: &Blobs, segments: &[Segment]) -> Result<u64, String> {
+    let mut records = 0;
+    for segment in segments {
+        for entry in blobs.read::<ArchivedEntries>(segment.blob).await? {
+            records += Archive::unpack(entry)
+                .map_err(|it| it.to_string())?
+                .records() as u64;
+        }
+    }
+    Ok(records)
+}
+
+/// Like [`read`], but fails if `view` may need, at `time_micros`, records that are gone.
 pub async fn open(
     blobs: &Blobs,
     saved: (Blob, Option<Blob>),
     view: &View,
     time_micros: i64,
 ) -> Result<(PartitionState, Archive), String> {
-    let (origin, archive) = read(blobs, saved).await?;
+    let (origin, mut archive) = read(blobs, saved).await?;
+    for stream in view.logged_streams() {
+        let adopted = adopt(blobs, &origin, &mut archive, stream.id).await;
+        adopted.map_err(|why| unreadable("archive", &why))?;
+    }
     if let Some(stream) = origin.marks_of_gone(&archive).needed_by(view, time_micros) {
         return Err(format!(
             "it may need records of \"{stream}\" that have been trimmed from the log; \
