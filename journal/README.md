@@ -362,6 +362,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: suspension and sharing
 
+- [Suspended views were given up before anything had shown that they could be rebuilt](bug-uncleared-views.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
 - [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
 - [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
@@ -386,6 +387,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: checkpoints, recovery and trimming
 
+- [Trimmed records that nothing accounted for were left out of new views](bug-unaccounted-records.md)
 - [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)

@@ -314,7 +314,8 @@ impl ControlState {
                 unchanged,
                 failures,
             } => {
-                if let Some((cut, layout)) = self.checkpoint_attempt.take()
+                let ended = self.checkpoint_attempt.take();
+                if let Some((cut, layout)) = &ended
                     && let Some(attempt) = &cut.checkpoint_attempt
                 {
                     unchanged.restore(&mut checkpoint, &checkpoints.kept, |view, base| {
@@ -327,6 +328,9 @@ impl ControlState {
                 checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
                 checkpoints.failures.extend(failures);
                 checkpoints.kept.push(Arc::new(checkpoint));
+                if let Some((_, layout)) = ended {
+                    self.review_clearances(&layout);
+                }
                 self.prune_checkpoints();
             }
             CheckpointChange::Fail(why) => {

@@ -115,6 +115,9 @@ impl ControlState {
             touched.into_iter(),
             !before.streams.ptr_eq(&self.catalog.streams),
         );
+        if !before.streams.ptr_eq(&self.catalog.streams) {
+            self.note_shorter_retentions(&before);
+        }
         for (heir, donor) in definition.heirs {
             self.inherit(heir, donor);
         }

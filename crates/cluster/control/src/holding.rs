@@ -1,6 +1,7 @@
 //! What is kept for a view that is suspended, so that a suspension cannot lose it.
 //!
-//! A view that could be built again from what its streams retain needs nothing. Any other *holds* its
+//! A view needs nothing once it has been shown that it could be built again from what its streams retain
+//! (see `clearances.rs`). Any other *holds* its
 //! checkpoints, and its streams' records since then. Those stay in the log, or are archived if the log
 //! is mostly other streams' (see `retention.rs`). A view that has no checkpoint yet holds all that it
 //! was first built from. A running view holds in the same way while a jump of the clocks is in doubt
@@ -42,7 +43,7 @@ pub(crate) fn held_streams(view: &View) -> BTreeSet<u64> {
     expiring.map(|stream| stream.id).collect()
 }
 
-fn input_bytes(view: &View, checkpoint: &Checkpoint) -> u64 {
+pub(crate) fn input_bytes(view: &View, checkpoint: &Checkpoint) -> u64 {
     let streams = held_streams(view).into_iter();
     let sizes = streams.filter_map(|id| checkpoint.input_bytes.get(&id).copied());
     sizes.fold(0, u64::saturating_add)
@@ -57,8 +58,15 @@ impl ControlState {
         holding.map(|view| view.name.as_str()).collect()
     }
 
-    /// Whether `view` would be lost without its checkpoints and the input since.
-    fn needs_its_input(&self, view: &Deployment) -> bool {
+    /// Whether `view` keeps its checkpoints and the input since, when it has no cells. Trimming, pruning
+    /// and sharing all ask this.
+    pub(crate) fn holds_input(&self, view: &Deployment) -> bool {
+        let has_rows = !view.has_let_go && view.lifecycle.failure().is_none();
+        self.needs_its_input(view) || (has_rows && self.is_uncleared(&view.view))
+    }
+
+    /// Whether `view` is known to be lost without those. Only then can it have input refused.
+    pub(crate) fn needs_its_input(&self, view: &Deployment) -> bool {
         let newest = self.checkpoints.newest(Subject::Partitions);
         let is_outlasting = newest.is_some_and(|it| it.outlasting.contains(&view.view.id));
         // A retention that has been made longer brings nothing back, but a view may have inherited more.
@@ -108,13 +116,13 @@ impl ControlState {
             .inactive
             .iter()
             .map(|id| &self.layout.views[id]))
-        .filter(|it| self.needs_its_input(it))
+        .filter(|it| self.holds_input(it))
         .map(|it| it.view.id);
         let saved = |id| self.checkpoints.covers([id].into_iter()).unwrap_or(0);
         let replaying = (self.time.gaps.keys())
             .filter(|id| self.must_replay(**id) && !crate::is_kept(**id))
             .filter_map(|id| self.layout.views.get(id))
-            .filter(|it| it.lifecycle.is_active() || self.needs_its_input(it));
+            .filter(|it| it.lifecycle.is_active() || self.holds_input(it));
         // What is held for the clocks' sake reaches further back, so it comes last.
         (holding.map(|id| (id, saved(id))))
             .chain(self.holders_for_jumps())
@@ -129,7 +137,7 @@ impl ControlState {
             _ if view.has_let_go => false,
             // The origin passes the checkpoints of a running view only while it holds the input since.
             _ if view.lifecycle.is_active() || self.is_kept_for_jumps(view) => true,
-            _ => Some(version) >= self.retention.origin_version() || self.needs_its_input(view),
+            _ => Some(version) >= self.retention.origin_version() || self.holds_input(view),
         }
     }
 
@@ -142,7 +150,8 @@ impl ControlState {
         };
         let own = self.checkpoints.newest(Subject::View(view.view.id));
         let saved = own.map(|own| input_bytes(&view.view, own));
-        let saved = saved.or(view.start.map(|start| start.input_bytes));
+        let started = view.start.map(|start| start.input_bytes);
+        let saved = saved.or(started.max(self.released_bytes(view.view.id)));
         saved.map_or(0, |it| input_bytes(&view.view, newest).saturating_sub(it))
     }
 
@@ -198,6 +207,13 @@ impl ControlState {
             let kept_earlier = since.map(|since| self.time_micros().saturating_sub(since));
             kept.into_iter().chain(kept_earlier).min()
         });
+        // What a damaged archive held is gone whatever the retention, so only the log is sure to be whole.
+        let damaged = origin.filter(|origin| {
+            let is_lost =
+                |id| id <= self.retention.damaged_through && origin.point.has_records_of(id);
+            self.rules.holds_in_doubt && view.logged_streams().any(|it| is_lost(it.id))
+        });
+        let trimmed = trimmed.chain(damaged.map(|it| it.point.age(self.clock_micros)));
         let newest = self.checkpoints.newest(Subject::Partitions);
         Start {
             origin: self.retention.extent_for(Some(view.id)),
@@ -256,7 +272,9 @@ impl ControlState {
 
     /// Moves the log's origin as far as `cut`, which is the next, allows.
     pub(crate) fn advance_origin(&mut self, cut: &Cut) {
-        if self.do_sinks_hold_input() {
+        // If the store turns out to be lost, the log is the only other copy.
+        let may_be_only_copy = self.rules.holds_in_doubt && self.checkpoints.is_store_unchecked;
+        if may_be_only_copy || self.do_sinks_hold_input() {
             return;
         }
         let (before, holders) = (self.retention.clone(), self.holders());

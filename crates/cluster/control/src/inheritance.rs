@@ -20,6 +20,7 @@ impl ControlState {
         self.layout.views.get(&heir)?;
         let old = self.layout.views.get(&donor)?.clone();
         Arc::make_mut(&mut self.checkpoints).bequeath(&old.view, heir);
+        self.note_inherited_rows(heir, donor);
         self.retention.await_too(donor, heir);
         self.edit_layout().views.get_mut(&heir)?.start = old.start;
         if let Some(eras) = self.eras.get(&donor).cloned() {

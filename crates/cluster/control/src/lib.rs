@@ -24,6 +24,7 @@ mod bases;
 mod builds;
 mod checkpoint;
 mod checkpoints;
+mod clearances;
 mod definitions;
 mod deployments;
 mod derived;
@@ -32,6 +33,8 @@ mod eras;
 mod format;
 mod halt;
 mod holding;
+#[cfg(test)]
+mod holding_tests;
 mod inheritance;
 mod kept;
 mod lag;

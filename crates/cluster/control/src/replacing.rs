@@ -133,20 +133,23 @@ impl ControlState {
     /// Fails if this state alone shows that `view` holds something that would be lost with it. It cannot
     /// show that of a range within its stream's retention: see [`Self::may_be_only_record`].
     pub fn check_rebuildable(&self, view: &View) -> Result<(), SqlError> {
-        if !self.predates_log(view) {
+        let Some(stream) = self.trimmed_input(view).filter(|_| self.predates_log(view)) else {
             return Ok(());
-        }
-        for (stream, retention) in outlived_inputs(view) {
-            if self.retention.has_passed(stream.id) && self.age_micros(stream.id) > retention {
-                let (view, stream) = (&view.name, &stream.name);
-                let message = format!(
-                    "view \"{view}\" could not be built again, because old records of \"{stream}\" \
-                     have been trimmed: add FORCE to drop it all the same"
-                );
-                return Err(SqlError::new("55000", message));
-            }
-        }
-        Ok(())
+        };
+        let (view, stream) = (&view.name, &stream.name);
+        let message = format!(
+            "view \"{view}\" could not be built again, because old records of \"{stream}\" \
+             have been trimmed: add FORCE to drop it all the same"
+        );
+        Err(SqlError::new("55000", message))
+    }
+
+    /// A stream of which `view` reaches back to records that the retention has given up.
+    pub fn trimmed_input<'a>(&self, view: &'a View) -> Option<&'a Stream> {
+        let (stream, _) = outlived_inputs(view).find(|(stream, retention)| {
+            self.retention.has_passed(stream.id) && self.age_micros(stream.id) > *retention
+        })?;
+        Some(stream)
     }
 }
 

@@ -51,7 +51,7 @@ pub(crate) struct Gap {
 
 /// The longest that a logged record stays in a range of `view`, if it has such a range. Rows from
 /// other views do not count, since a build takes them from those views.
-fn longest_range_micros(view: &View) -> Option<i64> {
+pub(crate) fn longest_range_micros(view: &View) -> Option<i64> {
     let logged = view.inputs().filter(|input| !input.stream.is_signed);
     let ranges = logged.flat_map(|input| view.ranges_of(input.alias));
     ranges.map(|it| it.step.saturating_sub(it.shift)).max()
@@ -93,6 +93,21 @@ impl ControlState {
             && !view.has_let_go
             && longest_range_micros(&view.view).is_some()
             && !held_streams(&view.view).is_empty()
+    }
+
+    /// Whether the deployment `new` lacks nothing that `old` has, or would get back at a fall.
+    pub(crate) fn rewinds_as_far(&self, new: ViewId, old: &Deployment) -> bool {
+        let predates = |id, jump: &Jump| {
+            (self.checkpoints.of(Subject::View(id))).any(|it| it.version <= jump.after)
+        };
+        let mut jumps = (self.time.jumps.iter()).filter(|_| self.is_kept_for_jumps(old));
+        jumps.all(|jump| predates(new, jump) || !predates(old.view.id, jump))
+            && (self.has_gap(old.view.id) || !self.has_gap(new))
+    }
+
+    /// Whether the deployment with this id lacks records since a fall, or may turn out to.
+    pub fn has_gap(&self, view: ViewId) -> bool {
+        self.must_replay(view) || self.gap_end_micros(view).is_some()
     }
 
     fn views_kept_for_jumps(&self) -> impl Iterator<Item = &View> {

@@ -280,6 +280,18 @@ impl ControlState {
         }
     }
 
+    /// Whether the deployment `shared` has all that would go with `provider`. A new shared view may turn
+    /// out to be impossible to build, now or after a fall of the clocks, and then there is no way back.
+    fn can_stand_in(&self, shared: ViewId, provider: ViewId) -> bool {
+        let old = (self.layout.views.get(&provider)).filter(|_| self.rules.holds_in_doubt);
+        old.is_none_or(|old| {
+            let is_built = (self.layout.views.get(&shared))
+                .is_some_and(|it| it.serving().is_some())
+                || self.checkpoints.newest(Subject::View(shared)).is_some();
+            (is_built || !self.holds_input(old)) && self.rewinds_as_far(shared, old)
+        })
+    }
+
     /// Gives a view that is read from a shared view a deployment with that one's past, if it may need it.
     fn leave(&mut self, view: ViewId) -> Option<()> {
         let donor = self
@@ -400,7 +412,8 @@ impl Instance {
         let is_useless = !can_answer(provider) && !is_only_record(provider);
         let is_due = cut.hold.stride.is_full()
             && provider != self.wanted
-            && (can_answer(self.wanted) || is_useless);
+            && (can_answer(self.wanted) || is_useless)
+            && (self.wanted == view || state.can_stand_in(self.wanted, provider));
         (spent > 0 || is_due).then(|| {
             let mut next = self.clone();
             next.providers.drain(..spent);

@@ -114,6 +114,9 @@ pub struct ControlState {
     pub checkpoints: Arc<Checkpoints>,
     /// How much of the input may be trimmed.
     pub retention: Retention,
+    /// Which views are known to need none of that.
+    #[serde(default)]
+    pub(crate) clearances: Arc<crate::clearances::Clearances>,
     /// What routers can start from without the checkpoint store.
     #[serde(default)]
     pub logged_filters: Arc<crate::LoggedFilters>,

@@ -212,6 +212,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
                 && bases.values().all(|base| *base == Some(newest.version))
                 && (newest.views.keys()).all(|view| layout.needs_checkpoints(*view))
                 && checkpoints.failures.is_empty()
+                && !state.awaits_clearance()
         });
     // Input is trimmed only up to the older checkpoint, so the last records need one more.
     let is_trimmed = (state.catalog.streams()).any(|it| it.retention_micros.is_some());

@@ -72,6 +72,15 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
     }
 }
 
+/// Those of the `resumed` views whose shared views lack records. Each accepts that for itself alone, and so
+/// needs cells of its own.
+pub fn accepting_gaps(state: &ControlState, resumed: &[ViewId]) -> Vec<ViewId> {
+    let must_leave = |view: &ViewId| {
+        (state.provider(*view)).is_some_and(|it| it.view.id != *view && state.has_gap(it.view.id))
+    };
+    resumed.iter().copied().filter(must_leave).collect()
+}
+
 /// For each view that may be read from a shared view, the options which that one must have. A view
 /// that other views read is left out, since only its own cells can give them its changes. So is one
 /// whose input may be trimmed, unless it `can_inherit` a shared view's checkpoints: it might otherwise never
@@ -149,7 +158,10 @@ fn find_shared_view(
         name: format!("shared#{}", view.id),
         ..shared
     });
-    state.check_rebuildable(&shared).ok()?;
+    // It has only the log to be built from, and if it failed, its peers would never be shared again.
+    if state.trimmed_input(&shared).is_some() {
+        return None;
+    }
     try_view(&shared).ok()?;
     let peers = peers.into_keys().copied().collect();
     Some(Provider::New {

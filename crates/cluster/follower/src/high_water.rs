@@ -12,7 +12,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Float64Type, Int32Type, Int64Type, TimestampMicrosecondType,
 };
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Row, Value, View};
+use skewproof_query::{Input, Row, Value, View};
 
 /// For each stream with records in the prefix, the greatest value of each column that could be a
 /// time. Columns are numbered by slot.
@@ -67,23 +67,42 @@ impl HighWaterMarks {
     pub fn needed_by<'a>(&self, view: &'a View, time_micros: i64) -> Option<&'a str> {
         let input = view.inputs().find(|input| {
             let greatest = self.0.get(&input.stream.id);
-            greatest.is_some_and(|greatest| !view.has_outlived(*input, greatest, time_micros))
+            greatest.is_some_and(|greatest| !have_left(view, *input, greatest, time_micros))
         })?;
         Some(&input.stream.name)
     }
 
-    /// Whether records in the prefix may still be in `view`'s range a whole retention after `time_micros`.
-    pub fn outlast_retention_in(&self, view: &View, time_micros: i64) -> bool {
+    /// Whether records in the prefix may still be in `view`'s range a whole retention after `time_micros`,
+    /// or `within_micros` after it if that is sooner.
+    pub fn outlast_retention_in(&self, view: &View, time_micros: i64, within_micros: i64) -> bool {
         view.inputs().any(|input| {
             let known = self
                 .0
                 .get(&input.stream.id)
                 .zip(input.stream.retention_micros);
             known.is_some_and(|(greatest, retention)| {
-                !view.has_outlived(input, greatest, time_micros.saturating_add(retention))
+                let then = time_micros.saturating_add(retention.min(within_micros));
+                !have_left(view, input, greatest, then)
             })
         })
     }
+}
+
+/// Whether the records with these `marks` have all left the ranges of `input` by `time_micros`.
+fn have_left(view: &View, input: Input<'_>, marks: &Row, time_micros: i64) -> bool {
+    let mut bounds = marks.clone();
+    // These types are always marked, so NULL means that there was no value, and then any bound is true.
+    for (slot, bound) in (bounds.iter_mut().enumerate()).filter(|(_, it)| it.is_null()) {
+        *bound = match (input.stream.column_in(slot)).map(|at| input.stream.columns[at].ty.arrow())
+        {
+            Some(DataType::Int32 | DataType::Int64) => Value::Int(0),
+            Some(DataType::Date32) => Value::Date(0),
+            Some(DataType::Timestamp(_, Some(_))) => Value::TimestampTz(0),
+            Some(DataType::Timestamp(..)) => Value::Timestamp(0),
+            _ => Value::Null,
+        };
+    }
+    view.has_outlived(input, &bounds, time_micros)
 }
 
 fn greatest(column: &dyn Array) -> Option<Value> {

@@ -101,7 +101,9 @@ pub fn outlasting_views(partition: &PartitionState, state: &ControlState) -> Vec
         end.is_some_and(|end| !partition.has_left_ranges(view, &state.catalog, end))
     };
     let outlasting = (views.filter(|view| !view.ranges.is_empty())).filter(|view| {
-        (marks.outlast_retention_in(view, soon) && !view.could_hold_input()) || keeps_gap_open(view)
+        let within = (state.must_be_clear_within_micros(view)).map_or(i64::MAX, |it| it.max(0));
+        (marks.outlast_retention_in(view, soon, within) && !view.could_hold_input())
+            || keeps_gap_open(view)
     });
     outlasting.map(|view| view.id).collect()
 }

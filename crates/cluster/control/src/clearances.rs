@@ -1,0 +1,143 @@
+//! Says which views with recent ranges have been shown to be rebuildable from retained input.
+//!
+//! A range within its stream's retention may still need trimmed records, if those are dated in the future.
+//! Only the routers can tell, and they say so in each checkpoint. Their answer is about the views and
+//! retentions that they knew.
+//!
+//! **Invariant:** such a view is *cleared* only by a checkpoint that began after the view was deployed,
+//! inherited its rows, and got its present retentions. Until then it holds its input (see `holding.rs`).
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use skewproof_query::{Catalog, Stream, View};
+
+use crate::holding::{held_streams, input_bytes};
+use crate::rewind::longest_range_micros;
+use crate::{ControlState, Layout, Subject, Version, ViewId};
+
+/// See the [module's documentation](self).
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Clearances {
+    /// The views that the last checkpoint has cleared.
+    cleared: BTreeSet<ViewId>,
+    /// The views that may already have rows which are older than a retention.
+    overdue: BTreeMap<ViewId, Overdue>,
+    /// For views without a checkpoint, how many bytes their streams had logged when they were last cleared.
+    released_bytes: BTreeMap<ViewId, u64>,
+}
+
+/// The records of such rows can be trimmed at once, and not only a retention after the next checkpoint.
+/// So unless the view is saved again, it is cleared only once they have left its ranges.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Overdue {
+    /// The last version before that began.
+    after: Version,
+    /// The running time by which they have left, unless the routers find some that are dated in the future.
+    until_micros: i64,
+}
+
+/// Whether it takes the routers' word to tell if `view` can be built again.
+fn needs_clearance(view: &View) -> bool {
+    longest_range_micros(view).is_some() && !held_streams(view).is_empty()
+}
+
+impl ControlState {
+    /// Whether `view` has a range over input that can be trimmed, and no checkpoint has cleared it.
+    pub(crate) fn is_uncleared(&self, view: &View) -> bool {
+        self.rules.holds_in_doubt
+            && !self.clearances.cleared.contains(&view.id)
+            && needs_clearance(view)
+    }
+
+    /// How soon all logged records must have left the ranges of `view` for it to be cleared, if that is
+    /// sooner than a retention.
+    pub fn must_be_clear_within_micros(&self, view: &View) -> Option<i64> {
+        self.clearances.overdue.get(&view.id)?;
+        longest_range_micros(view)
+    }
+
+    /// Whether a suspended view holds input only for lack of a newer checkpoint.
+    pub fn awaits_clearance(&self) -> bool {
+        self.layout.index().inactive.iter().any(|id| {
+            let (view, overdue) = (&self.layout.views[id], self.clearances.overdue.get(id));
+            overdue.is_none_or(|it| it.until_micros <= self.clock_micros)
+                && self.holds_input(view)
+                && !self.needs_its_input(view)
+        })
+    }
+
+    /// How much of its streams' input was logged while the view with this id held none.
+    pub(crate) fn released_bytes(&self, view: ViewId) -> Option<u64> {
+        self.clearances.released_bytes.get(&view).copied()
+    }
+
+    /// Clears the views that the newest checkpoint allows. It began under the layout `judged`.
+    pub(crate) fn review_clearances(&mut self, judged: &Layout) {
+        let newest = self.checkpoints.newest(Subject::Partitions);
+        let Some(newest) = newest.filter(|_| self.rules.holds_in_doubt) else {
+            return;
+        };
+        let mut overdue = self.clearances.overdue.clone();
+        overdue.retain(|id, it| {
+            let is_over = newest.views.contains_key(id) || it.until_micros <= self.clock_micros;
+            self.layout.views.contains_key(id) && !(is_over && newest.version > it.after)
+        });
+        let cleared = self.layout.named().map(|it| &it.view).filter(|view| {
+            needs_clearance(view)
+                && judged.views.contains_key(&view.id)
+                && !overdue.contains_key(&view.id)
+                && !newest.outlasting.contains(&view.id)
+        });
+        let cleared = BTreeSet::from_iter(cleared.map(|view| view.id));
+        let unsaved = (self.layout.named())
+            .filter(|it| self.checkpoints.newest(Subject::View(it.view.id)).is_none());
+        let released_bytes = unsaved.filter_map(|it| {
+            let id = it.view.id;
+            let is_free = cleared.contains(&id) && !self.needs_its_input(it);
+            let bytes = is_free.then(|| input_bytes(&it.view, newest));
+            Some((id, bytes.or(self.released_bytes(id))?))
+        });
+        self.clearances = Arc::new(Clearances {
+            released_bytes: released_bytes.collect(),
+            cleared,
+            overdue,
+        });
+    }
+
+    /// Takes their clearances from the readers of each stream that keeps less than it did `before`.
+    pub(crate) fn note_shorter_retentions(&mut self, before: &Catalog) {
+        let kept = |it: &Stream| it.retention_micros.unwrap_or(i64::MAX);
+        let earlier = BTreeMap::from_iter(before.streams().map(|it| (it.id, kept(it))));
+        let shorter = (self.catalog.streams()).filter(|it| earlier.get(&it.id) > Some(&kept(it)));
+        let shorter = BTreeSet::from_iter(shorter.map(|it| it.id));
+        let readers = (self.layout.named())
+            .filter(|it| it.view.logged_streams().any(|it| shorter.contains(&it.id)));
+        for id in Vec::from_iter(readers.map(|it| it.view.id)) {
+            self.note_overdue(id);
+        }
+    }
+
+    /// Notes that `heir` has the rows of `donor`, which may be older than a retention.
+    pub(crate) fn note_inherited_rows(&mut self, heir: ViewId, donor: ViewId) {
+        if (self.layout.views.get(&donor)).is_some_and(|it| self.needs_its_input(it)) {
+            self.note_overdue(heir);
+        } else if let Some(overdue) = self.clearances.overdue.get(&donor).copied() {
+            (Arc::make_mut(&mut self.clearances).overdue).insert(heir, overdue);
+        }
+    }
+
+    fn note_overdue(&mut self, id: ViewId) -> Option<()> {
+        let deployment = (self.layout.views.get(&id)).filter(|_| self.rules.holds_in_doubt)?;
+        let range = longest_range_micros(&deployment.view)?;
+        let overdue = Overdue {
+            after: self.head(),
+            until_micros: self.clock_micros.saturating_add(range),
+        };
+        let clearances = Arc::make_mut(&mut self.clearances);
+        clearances.cleared.remove(&id);
+        clearances.overdue.insert(id, overdue);
+        Some(())
+    }
+}
