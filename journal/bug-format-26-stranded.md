@@ -21,4 +21,4 @@ Every stored type's definition was then compared between the two commits.
 
 **Cost.** The upgrade from 22415ca5 stops the whole cluster, where its manual promised a rolling one. The first recovery joins frozen rows again instead of attaching them.
 
-**Not forced.** Replay now counts a view as needing its input just after a retention was made longer. An old log with such a suspended view might replay to another origin.
+Its control log also [replayed to another state](bug-replay-of-released-logs.md).
