@@ -12,6 +12,11 @@ use crate::liveness::Liveness;
 
 const UNANIMOUS_FOR: Duration = Duration::from_secs(10);
 
+/// Stops releases that speak no version of this one's. They would take its checkpoints for damaged, and discard them.
+pub fn shut_out_older(state: &ControlState) -> Option<Change> {
+    (state.messages < OLDEST).then_some(Change::Messages(OLDEST))
+}
+
 #[derive(Default)]
 pub struct Activation {
     /// The version that all nodes speak, if it is not active yet, and since when they have.

@@ -19,7 +19,7 @@ pub fn news(old: &ControlState, new: &ControlState, liveness: &Liveness) -> Vec<
             new.head()
         ));
     }
-    if old.messages != new.messages {
+    if old.messages.max(skewproof_net::versions::OLDEST) < new.messages {
         lines.push(format!(
             "activated version {} of the messages",
             new.messages

@@ -180,6 +180,7 @@ impl Decider {
         if review && changes.is_empty() {
             changes.extend(self.activation.review(&self.state, &self.liveness));
         }
+        changes.splice(..0, crate::activation::shut_out_older(&self.state));
         if self.state.rules != self.policy.rules {
             changes.insert(0, Change::Rules(self.policy.rules));
         }

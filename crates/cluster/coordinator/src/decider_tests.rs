@@ -176,6 +176,13 @@ fn outrun_under(
 }
 
 #[test]
+fn a_leader_logs_its_rules_and_a_version_of_the_messages_at_which_older_releases_stop() {
+    let (_, state) = outrun_under(Rules::current(), "SELECT sum(n) FROM source", false, 1);
+    assert_eq!(state.rules, Rules::current());
+    assert_eq!(state.messages, skewproof_net::versions::OLDEST);
+}
+
+#[test]
 fn every_node_goes_by_the_rules_that_the_leader_has_logged() {
     for max_dependent_lag in [300, 2000] {
         let rules = Rules {
