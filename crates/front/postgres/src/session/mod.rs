@@ -57,6 +57,8 @@ pub(crate) struct Session {
     pub own_writes: OwnWrites,
     /// Whether the running statement is known to be the last of its string or pipeline.
     pub is_last: bool,
+    /// The columns that the client expects of the running statement, if that was prepared.
+    pub expected: Option<crate::wire::ExpectedColumns>,
     /// What the reads of one string or pipeline share outside BEGIN, if the default isolation asks for it.
     pub implicit: Option<Reading>,
     /// Whether the statement that has yet to be answered has handed anything to the log.
@@ -85,6 +87,7 @@ impl Session {
             transaction: None,
             own_writes: OwnWrites::new(changes),
             is_last: false,
+            expected: None,
             implicit: None,
             submission: Submission::default(),
         }
@@ -293,7 +296,12 @@ impl Session {
             &self.settings,
             &self.engine,
         );
-        writing.await
+        let outcome = writing.await?;
+        // Drivers answer this refusal by running the statement again, so it must precede the commit.
+        if let (Outcome::Returned(table, _), Some(expected)) = (&outcome, &self.expected) {
+            expected.check(&table.columns)?;
+        }
+        Ok(outcome)
     }
 
     /// The columns of the rows that `command` would return, if it returns any.

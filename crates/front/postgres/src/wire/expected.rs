@@ -14,7 +14,7 @@ pub(super) const CHANGED_RESULT: &str = "cached plan must not change result type
 
 /// Shared by a statement and its portals.
 #[derive(Clone, Default)]
-pub(super) struct ExpectedColumns(Arc<Mutex<Learnt>>);
+pub(crate) struct ExpectedColumns(Arc<Mutex<Learnt>>);
 
 #[derive(Default)]
 struct Learnt {

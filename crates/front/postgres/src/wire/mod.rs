@@ -27,6 +27,7 @@ use tokio::task::JoinSet;
 
 use self::socket::Socket;
 
+pub(crate) use self::expected::ExpectedColumns;
 pub(crate) use self::values::{modifier_of, type_layout};
 use crate::engine::Engine;
 
