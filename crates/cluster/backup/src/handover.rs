@@ -118,7 +118,11 @@ async fn append_once(
             "the new log's {partition} holds other entries than the backup. Restore into an empty log"
         );
     }
-    log.append_all(partition, entries.split_off(present))
-        .await?;
+    log.append_all(
+        partition,
+        start.offset + present as u64,
+        entries.split_off(present),
+    )
+    .await?;
     Ok(end)
 }

@@ -97,7 +97,9 @@ impl Input<'_> {
             let mut entries = entries.with_context(|| damaged(self.state.head()))?;
             entries.drain(..from.saturating_sub(chunk.start) as usize);
             let count = entries.len() as u64;
-            self.log.append_all(partition, entries).await?;
+            self.log
+                .append_all(partition, from.max(chunk.start), entries)
+                .await?;
             self.progress.entries.add(count);
         }
         let read = self.read((needed.start, self.origin()), async |_, _| Ok(()));

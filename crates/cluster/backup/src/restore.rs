@@ -32,7 +32,8 @@ pub async fn restore(
         log.partitions(Topic::Input) >= wanted,
         "the new cluster needs a log with {wanted} input partitions"
     );
-    let mut state = backup.state.restored(&begin(&*log, &backup.state).await?);
+    let (first, control_end) = begin(&*log, &backup.state).await?;
+    let mut state = backup.state.restored(&first);
     let starts = state.input_starts.clone();
     let log = renumbered(log, move || starts.clone());
     let store = store.of_cluster(state.cluster);
@@ -55,15 +56,20 @@ pub async fn restore(
     if wanted > partitions {
         crate::handover::widen(&mut state, wanted, &log, &store).await?;
     }
+    ensure!(
+        log.bounds(Partition::CONTROL).await?.end <= control_end,
+        "another restore has taken over this log"
+    );
     // Without a marker, nodes would wait for ever for what the original had lost.
     store.mark(state.head()).await?;
     let snapshot = Vec::from_iter(snapshot_entries(state).iter().map(|it| STORED.encode(it)));
-    log.append_all(Partition::CONTROL, snapshot).await?;
+    log.append_all(Partition::CONTROL, control_end, snapshot)
+        .await?;
     Ok(Start::find(&*log).await.map(drop)?)
 }
 
-/// Returns the log's first entry, which it writes unless an unfinished restore of `state` has.
-async fn begin(log: &dyn Log, state: &ControlState) -> Result<Bytes> {
+/// Returns the log's first entry, which it writes unless an unfinished restore of `state` has, and its end.
+async fn begin(log: &dyn Log, state: &ControlState) -> Result<(Bytes, u64)> {
     if log.bounds(Partition::CONTROL).await?.end == 0 {
         let (of, salt) = (state.mark, rand::random());
         (log.append(
@@ -72,6 +78,7 @@ async fn begin(log: &dyn Log, state: &ControlState) -> Result<Bytes> {
         ))
         .await?;
     }
+    let end = log.bounds(Partition::CONTROL).await?.end;
     match Start::find(log).await {
         Err(NoStart::UnfinishedRestore) => {}
         Err(NoStart::Log(error)) => return Err(error.into()),
@@ -82,5 +89,5 @@ async fn begin(log: &dyn Log, state: &ControlState) -> Result<Bytes> {
         matches!(STORED.decode(&first)?, Entry::Restore { of, .. } if of == state.mark),
         "the log holds an unfinished restore of another backup. Restore into a new one"
     );
-    Ok(first)
+    Ok((first, end))
 }

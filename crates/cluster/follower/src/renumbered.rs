@@ -71,8 +71,14 @@ impl Log for Renumbered {
         Ok(offset.map(|offset| offset.saturating_add(self.start(partition))))
     }
 
-    async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
-        self.log.append_all(partition, entries).await
+    async fn append_all(
+        &self,
+        partition: Partition,
+        first: u64,
+        entries: Vec<Bytes>,
+    ) -> Result<(), LogError> {
+        let own = first.saturating_sub(self.start(partition));
+        self.log.append_all(partition, own, entries).await
     }
 
     async fn read(&self, partition: Partition, from: u64) -> Result<Box<dyn Reader>, LogError> {

@@ -61,6 +61,11 @@ fn open_folder(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
     let path = std::path::absolute(path)?;
     let created = path.ancestors().take_while(|it| !it.exists()).count();
     fs::create_dir_all(&path)?;
+    let store = Arc::new(LocalFileSystem::new_with_prefix(&path)?);
+    // A backup may be on a snapshot, or on a share that is protected from writing.
+    if (rustix::fs::statvfs(&path)?.f_flag).contains(rustix::fs::StatVfsMountFlags::RDONLY) {
+        return Ok(store);
+    }
     let mode = fs::metadata(&path)?.permissions().mode();
     if rustix::fs::Mode::from_raw_mode(mode).contains(rustix::fs::Mode::SVTX) {
         tracing::warn!("{} stays open to other accounts", path.display());
@@ -70,7 +75,7 @@ fn open_folder(path: &Path) -> io::Result<Arc<dyn ObjectStore>> {
     for folder in path.ancestors().take(created + 1) {
         fs::File::open(folder)?.sync_all()?;
     }
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(path)?))
+    Ok(store)
 }
 
 pub fn check_room(file: &Path, bytes: u64) -> io::Result<()> {

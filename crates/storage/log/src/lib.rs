@@ -27,6 +27,7 @@ use std::{
 use async_trait::async_trait;
 use bytes::Bytes;
 use skewproof_security::NodeTls;
+use tokio::time::Instant;
 
 pub use brokers::Brokers;
 pub use damage::Damage;
@@ -42,6 +43,9 @@ pub const MAX_ENTRY_BYTES: usize = 32 << 20;
 
 /// How long any one request to a log may take.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A sole writer that has been held up for longer looks whether another has taken over.
+const END_TRUSTED_FOR: Duration = Duration::from_secs(2);
 
 /// One record of a partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,10 +97,28 @@ pub trait Log: Send + Sync {
     /// appear, even twice. Concurrent appends share fsyncs and land in no particular order.
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError>;
 
-    /// Adds entries in order. After an error, some of them may have been added.
-    async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
-        for entry in entries {
-            self.append(partition, entry).await?;
+    /// Adds entries at the offsets from `first` on. After an error, the first few may have been added.
+    ///
+    /// It stops once it finds that another writer has taken one of those offsets.
+    async fn append_all(
+        &self,
+        partition: Partition,
+        first: u64,
+        entries: Vec<Bytes>,
+    ) -> Result<(), LogError> {
+        // When the last request that confirmed the partition's end was sent.
+        let mut confirmed: Option<Instant> = None;
+        for (entry, offset) in entries.into_iter().zip(first..) {
+            while confirmed.is_none_or(|at| at.elapsed() > END_TRUSTED_FOR) {
+                confirmed = Some(Instant::now());
+                check_unclaimed(partition, offset, self.bounds(partition).await?.end)?;
+            }
+            let sent = Instant::now();
+            confirmed = None;
+            if let Some(landed) = self.append(partition, entry).await? {
+                check_unclaimed(partition, offset, landed)?;
+                confirmed = Some(sent);
+            }
         }
         Ok(())
     }
@@ -212,6 +234,15 @@ mod kafka {
         let reason = "this build lacks the `kafka` feature";
         Err(LogError::Misconfigured(reason.into()))
     }
+}
+
+/// Fails if a partition that should end at `offset` has been seen to end at a later one.
+fn check_unclaimed(partition: Partition, offset: u64, end: u64) -> Result<(), LogError> {
+    if end > offset {
+        let reason = format!("another process has written to {partition}");
+        return Err(LogError::Misconfigured(reason));
+    }
+    Ok(())
 }
 
 fn check_size(entry: &[u8], limit: usize) -> Result<(), LogError> {

@@ -46,12 +46,17 @@ impl Log for LocalLog {
     }
 
     /// The entries share their fsyncs.
-    async fn append_all(&self, partition: Partition, entries: Vec<Bytes>) -> Result<(), LogError> {
+    async fn append_all(
+        &self,
+        partition: Partition,
+        first: u64,
+        entries: Vec<Bytes>,
+    ) -> Result<(), LogError> {
         entries
             .iter()
             .try_for_each(|entry| check_size(entry, self.max_entry_bytes()))?;
-        let submit = |entry: Bytes| self.0.submit(partition, entry);
-        let waits: Result<Vec<_>, _> = entries.into_iter().map(submit).collect();
+        let submit = |(entry, offset)| self.0.submit(partition, Some(offset), entry);
+        let waits: Result<Vec<_>, _> = entries.into_iter().zip(first..).map(submit).collect();
         waits?.into_iter().try_for_each(|wait| wait().map(drop))
     }
 

@@ -127,17 +127,22 @@ impl Store {
 
     /// Blocks until the entry is durable.
     pub fn append(&self, partition: Partition, entry: Bytes) -> Result<u64, LogError> {
-        self.submit(partition, entry)?()
+        self.submit(partition, None, entry)?()
     }
 
     /// Queues an entry behind the earlier ones, and returns a function that waits until it is durable.
     pub fn submit(
         &self,
         partition: Partition,
+        only_at: Option<u64>,
         entry: Bytes,
     ) -> Result<impl FnOnce() -> Result<u64, LogError> + use<>, LogError> {
         let (reply, offset) = sync_channel(1);
-        let _ = self.parts(partition)?.1.send(Append { entry, reply });
+        let _ = self.parts(partition)?.1.send(Append {
+            entry,
+            only_at,
+            reply,
+        });
         let stopped =
             move |_| LogError::Unavailable(format!("the writer of {partition} has stopped"));
         Ok(move || offset.recv().map_err(stopped)?)

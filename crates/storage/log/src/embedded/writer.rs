@@ -34,6 +34,8 @@ const TINY_ENTRY_BYTES: usize = 16;
 
 pub struct Append {
     pub entry: Bytes,
+    /// If the entry would get another offset than this, its group fails.
+    pub only_at: Option<u64>,
     pub reply: SyncSender<Result<u64, LogError>>,
 }
 
@@ -85,6 +87,11 @@ impl Writer {
             self.check_room(bytes)?;
         }
         let Summary { first, end, .. } = self.summary;
+        let mut offsets = group.iter().zip(end.offset..);
+        if offsets.any(|(it, offset)| it.only_at.is_some_and(|wanted| wanted != offset)) {
+            let reason = format!("{} ends at {}", self.ledger.partition, end.offset);
+            return Err(LogError::Misconfigured(reason));
+        }
         if end.position >= SEGMENT_BYTES || end.offset - first.offset >= SEGMENT_ENTRIES {
             self.roll()?;
         }
