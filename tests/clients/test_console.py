@@ -113,6 +113,44 @@ def test_the_dashboard_follows_its_view_and_drills_down(browser, tmp_path):
             expect(page.locator("#result")).to_contain_text(shown)
 
 
+def test_large_numbers_are_shown_as_numbers_and_found_as_they_are_shown(browser, tmp_path):
+    with Cluster(tmp_path) as cluster, console(browser, cluster) as page:
+        open_shops(cluster)
+        cluster.sql("INSERT INTO sales VALUES ('shop 1', 123456789012345678, 5)")
+        expect(page.locator("#dashboard")).to_contain_text("…2345678")
+        page.fill("#search input", "2345678")
+        page.press("#search input", "Enter")
+        expect(page.locator("#dashboard")).to_contain_text("item_id = 123456789012345678")
+        page.fill("#sql textarea", "SELECT 1500000000000001 AS cpu_time")
+        page.click("#sql button")
+        expect(page.locator("#result td")).to_have_text(["1500000000000001"])
+
+
+def test_a_followed_query_keeps_its_order(browser, tmp_path):
+    with Cluster(tmp_path) as cluster, console(browser, cluster) as page:
+        open_shops(cluster)
+        cluster.sql("INSERT INTO sales SELECT 'shop 1', n, n FROM generate_series(1, 300) n")
+        page.fill("#sql textarea", "SELECT item_id FROM best ORDER BY top_price DESC LIMIT 1000")
+        page.get_by_role("button", name="Follow").click()
+        page.hover("h1")
+        expect(page.locator("#result td").first).to_have_text("300")
+        cluster.sql("INSERT INTO sales VALUES ('shop 1', 7, 301)")
+        expect(page.locator("#result td").first).to_have_text("7")
+
+
+def test_a_new_page_says_that_the_main_feed_has_stopped_beside_a_trickle(browser, tmp_path):
+    with Cluster(tmp_path) as cluster:
+        open_shops(cluster)
+        cluster.sql("INSERT INTO sales SELECT 'shop 1', 1, n FROM generate_series(1, 40000) n")
+        with console(browser, cluster) as page:
+
+            def says_so_after_another_shop():
+                cluster.sql("INSERT INTO shops VALUES ('new')")
+                return "No record has come to sales for" in page.locator("#reasons").text_content()
+
+            eventually(says_so_after_another_shop)
+
+
 def test_errors_are_shown_with_their_record(browser, tmp_path):
     with Cluster(tmp_path) as cluster, console(browser, cluster) as page:
         open_shops(cluster)

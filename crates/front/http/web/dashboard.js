@@ -105,7 +105,7 @@ function rowTable(columns, all) {
   for (const key of keys) learn(key, rows.map((row) => row[key]));
   const content = (value, { name, part }) => {
     if (part === "key") return element("a", { href: keyLink(name, value), title: value }, keyText(name, value));
-    return cell(name, value, part === "measure" ? figure(name, value) : undefined);
+    return cell(value, part === "measure" ? figure(value) : undefined);
   };
   const cells = rows.map((row) => columns.map((column) => content(row[column.name], column)));
   return [element("div", { class: "across" }, table(columns.map(({ name }) => name), cells)), ending(all.length > shown, rows.length)];
@@ -126,6 +126,6 @@ function leaders(key, rows) {
     element("a", { class: "row", href: keyLink(key, row[key]), "aria-current": focus?.key === key && `${focus.value}` === `${row[key]}` },
       element("span", { title: row[key] }, keyText(key, row[key])),
       doBarsDiffer && element("span", { class: "bar", style: `--fill: ${percent(row)}%` }),
-      element("span", { title: row[measure] }, figure(measure, row[measure]) ?? "NULL"));
+      element("span", { title: row[measure] }, figure(row[measure]) ?? "NULL"));
   return [...listed.map(leader), ending(best.size > shown || rows.length === TOP_ROWS, listed.length)];
 }

@@ -20,6 +20,8 @@ async function refresh(wanted) {
   else if (JSON.stringify(next) !== JSON.stringify(definition)) useLabels((definition = next).labels);
 }
 
+export const isKnown = () => Boolean(definition);
+
 /** Those of `relations` that the chosen view's rows come from. */
 export const feeding = (relations) => relations.filter(({ name }) => definition?.sources.includes(name));
 

@@ -8,7 +8,7 @@ import { compact, element } from "./show.js";
 const LONG_NUMBER = /^-?\d{17,}$/;
 const DIGITS_SHOWN = 7;
 const KEPT_SECONDS = 60;
-const TIME_COLUMN = /^(ts|time|timestamp)$|_(ts|at|time|micros)$/;
+const SHORTENED_KEPT = 10_000;
 
 /** Where each key column's names are, and the names that have been asked for, each with when that was. */
 let [labels, known] = [{}, new Map()];
@@ -40,28 +40,35 @@ export async function find(key, text, limit) {
   return lookUp(key, `${byKey} ${literal(`%${part}`)} OR ${byName} ${literal(`%${part}%`)} LIMIT ${limit}`);
 }
 
+/** The long numbers that the page has shown cut short, the latest last. */
+const shortened = new Set();
+
+function shorten(value) {
+  shortened.delete(value);
+  shortened.add(value);
+  if (shortened.size > SHORTENED_KEPT) shortened.delete(shortened.values().next().value);
+  return `…${value.slice(-DIGITS_SHOWN)}`;
+}
+
+/** The keys that `text` may stand for: itself, and those that the page has shown as it. */
+export const meantBy = (text) => [text, ...[...shortened].filter((value) => value.slice(-DIGITS_SHOWN) === text.replace(/^…/, ""))];
+
 export function keyText(key, value, name = known.get(`${key}\0${value}`)?.name) {
-  const text = LONG_NUMBER.test(value) ? `…${value.slice(-DIGITS_SHOWN)}` : (timeText(key, value) ?? String(value ?? "NULL"));
+  const text = LONG_NUMBER.test(value) ? shorten(value) : String(value ?? "NULL");
   return name ? `${name} · ${text}` : text;
 }
 
-/** Only a column that is named like a time, and a number that is this century's in microseconds. */
-function timeText(column, value) {
-  if (!TIME_COLUMN.test(column) || !/^[1-3]\d{15}$/.test(value)) return null;
-  return `${new Date(value / 1000).toISOString().slice(0, 19).replace("T", " ")} UTC`;
-}
-
 /** A table's cell, whose tooltip has the exact value. */
-export function cell(column, value, text = timeText(column, value)) {
+export function cell(value, text) {
   const exact = typeof value === "object" ? JSON.stringify(value) : String(value);
   return value === null ? null : element("span", { title: exact }, text ?? exact);
 }
 
 /** A measure in few digits. */
-export function figure(column, text) {
+export function figure(text) {
   const value = Number(text ?? NaN);
   if (!Number.isFinite(value)) return text;
-  if (Math.abs(value) >= 1e15) return timeText(column, text) ?? value.toExponential(3);
+  if (Math.abs(value) >= 1e15) return value.toExponential(3);
   if (Math.abs(value) >= 100_000) return compact(value);
   return Number.isInteger(value) ? String(value) : value.toPrecision(5);
 }

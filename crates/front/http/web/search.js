@@ -2,7 +2,7 @@
 
 import { link } from "./address.js";
 import { literal, quoted, select } from "./api.js";
-import { find, keyText } from "./names.js";
+import { find, keyText, meantBy } from "./names.js";
 import { byId, element, failure, note, noun, show } from "./show.js";
 
 const SHOWN = 12;
@@ -16,14 +16,15 @@ export function setView(next, itsKeys) {
 }
 
 async function matches(key, text) {
-  const exact = select(`SELECT ${quoted(key)} FROM ${quoted(view.name)} WHERE ${quoted(key)} = ${literal(text)} LIMIT 1`);
   const unlessMistyped = (error) => (error.status === 400 ? { rows: [] } : Promise.reject(error));
-  const [{ rows }, named] = await Promise.all([exact.catch(unlessMistyped), find(key, text, SHOWN + 1)]);
-  return [...new Map([...rows, ...named])].map(([value, name]) => ({ key, value, name }));
+  const exact = (value) =>
+    select(`SELECT ${quoted(key)} FROM ${quoted(view.name)} WHERE ${quoted(key)} = ${literal(value)} LIMIT 1`).catch(unlessMistyped);
+  const [named, ...whole] = await Promise.all([find(key, text, SHOWN + 1), ...meantBy(text).slice(0, SHOWN + 2).map(exact)]);
+  return [...new Map([...whole.flatMap(({ rows }) => rows), ...named])].map(([value, name]) => ({ key, value, name }));
 }
 
 function results(text, all) {
-  if (!all.length) return note(`Nothing in ${view.name} matches “${text}”.`);
+  if (!all.length) return note(`Nothing in ${view.name} matches “${text}”. If that is only part of a key, try all of it.`);
   const result = ({ key, value, name }) =>
     element("a", { href: link({ view: view.name, key, value }), title: value }, `${noun(key)} ${keyText(key, value, name)}`);
   if (all.length === 1) location.hash = result(all[0]).hash;

@@ -1,53 +1,63 @@
 // The SQL box. It runs or follows one statement at a time, so it holds one connection at most.
+//
+// To follow a statement is to run it again and again, because a subscription's rows have no order.
 
 import { chosen, link } from "./address.js";
-import { Subscription, now, select } from "./api.js";
-import { FRESH_SECONDS } from "./health.js";
+import { isSigningIn, now, pause, select } from "./api.js";
 import { cell } from "./names.js";
-import { byId, counted, duration, failure, inTextOrder, isPointedAt, note, show, table } from "./show.js";
+import { byId, counted, duration, failure, isPointedAt, note, show, table } from "./show.js";
 
-const FOLLOWED_SHOWN = 200;
+/** Between two runs it waits this many seconds, or this many times as long as the last took. */
+const [LEAST_PAUSE, PAUSE_PER_SECOND] = [1, 4];
 
 const [form, result] = [byId("sql"), byId("result")];
-const live = new Subscription();
 let running = new AbortController();
-/** The statement that is followed, and the rows that are shown for it. */
-let [followed, drawn] = [null, null];
+/** While a statement is followed: its last answer, the one that is shown, and whether that is held still. */
+let [latest, drawn, wasHeld] = [null, null, false];
 
-form.text.value = chosen().sql ?? form.text.value;
+const adoptAddress = () => (form.text.value = chosen().sql ?? form.text.value);
+adoptAddress();
+addEventListener("hashchange", ({ oldURL }) => {
+  if (new URLSearchParams(new URL(oldURL).hash.slice(1)).get("sql") !== chosen().sql) adoptAddress();
+});
 form.text.onkeydown = (event) => {
   if (event.key === "Enter" && (event.ctrlKey || event.metaKey)) form.requestSubmit();
 };
 
-const rowTable = (columns, rows) => table(columns, rows.map((row) => row.map((value, index) => cell(columns[index], value))));
+/** The statement's rows and a summary of them, or its error. */
+async function run(sql, signal) {
+  const start = now();
+  const answer = await select(sql, signal).catch((error) => ({ error, rows: [] }));
+  const took = now() - start;
+  const extent = `${answer.truncated ? "Only the first " : ""}${counted(answer.rows.length, "row")}`;
+  return { ...answer, took, summary: `${extent} in ${duration(took)}, at ${new Date().toLocaleTimeString("en-GB")}` };
+}
+
+function showAnswer({ error, summary, columns, rows }, lead = "") {
+  if (error) show(result, failure(error.message));
+  else show(result, note(lead + summary), table(columns, rows.map((row) => row.map((value) => cell(value)))));
+}
 
 form.onsubmit = async (event) => {
   event.preventDefault();
   running.abort();
   running = new AbortController();
-  const [{ signal }, start, sql] = [running, now(), form.text.value];
+  const [{ signal }, sql] = [running, form.text.value];
   history.replaceState(null, "", link({ sql }));
-  [followed, drawn] = [event.submitter?.name === "follow" ? sql : null, null];
-  live.follow(null);
+  [latest, drawn] = [null, null];
   show(result, note("Running…"));
-  if (followed) return;
-  try {
-    const { columns, rows, truncated } = await select(sql, signal);
-    const summary = `${truncated ? "Only the first " : ""}${counted(rows.length, "row")} in ${duration(now() - start)}`;
-    show(result, note(`${summary}, at ${new Date().toLocaleTimeString("en-GB")}`), rowTable(columns, rows));
-  } catch (error) {
-    if (!signal.aborted) show(result, failure(error.message));
+  for (let answer = await run(sql, signal); !signal.aborted; answer = await run(sql, signal)) {
+    const isWrong = !latest && answer.error?.status === 400;
+    if (event.submitter?.name !== "follow" || isWrong) return showAnswer(answer);
+    latest = answer;
+    do await pause(1000 * Math.max(LEAST_PAUSE, answer.error ? 0 : PAUSE_PER_SECOND * answer.took));
+    while ((document.hidden || isSigningIn()) && !signal.aborted);
   }
 };
 
 export function draw() {
-  live.follow(document.hidden ? null : followed);
-  if (!live.rows && !live.error) return;
-  const isHeld = drawn?.length > 0 && isPointedAt(result);
-  if (!isHeld) drawn = inTextOrder(live.rows ?? []);
-  const trouble = live.error ?? (live.silence() > FRESH_SECONDS && `These rows are ${duration(live.silence())} old.`);
-  const extent = `${drawn.length > FOLLOWED_SHOWN ? `only the first ${FOLLOWED_SHOWN} of ` : ""}${counted(drawn.length, "row")}`;
-  const summary = note(`${isHeld ? "Paused under the pointer" : "Following"}: ${extent}, sorted by the first column`);
-  const rows = drawn.slice(0, FOLLOWED_SHOWN).map(Object.values);
-  show(result, trouble ? failure(trouble) : summary, rowTable(Object.keys(drawn[0] ?? {}), rows));
+  const isHeld = drawn?.rows.length > 0 && isPointedAt(result);
+  const next = isHeld ? drawn : latest;
+  if (next && (next !== drawn || isHeld !== wasHeld)) showAnswer(next, isHeld ? "Paused under the pointer: " : "Following: ");
+  [drawn, wasHeld] = [next, isHeld];
 }

@@ -20,12 +20,14 @@ const wasFlowing = ({ name }) => flows.get(name) >= BUSY_POLLS;
 export const lastRecord = ({ records, last_record_age_seconds: age }) =>
   records === 0 ? "none yet" : known(age, () => `${duration(age)} ago`);
 
-/** A sentence if one of these streams has stopped while the page watched, or if all of them are silent. */
-export function stoppage(streams) {
+/** A sentence if these streams are all silent, or the main one is, or one has stopped while the page watched. */
+export function stoppage(streams, tables) {
   const used = streams.filter(({ records }) => records > 0);
+  const most = Math.max(BUSY_RECORDS, ...used.map(({ records }) => records));
+  const isMain = ({ name, records }) => records === most && !tables.some((it) => it.name === name);
   const isBusy = used.some((stream) => wasFlowing(stream) || stream.records >= BUSY_RECORDS);
   const silent = used.filter((stream) => stream.last_record_age_seconds > (isBusy ? BUSY_SILENCE_SECONDS : SILENCE_SECONDS));
-  const stopped = silent.length === used.length ? silent : silent.filter(wasFlowing);
+  const stopped = silent.length === used.length ? silent : silent.filter((stream) => wasFlowing(stream) || isMain(stream));
   const age = Math.min(...stopped.map((stream) => stream.last_record_age_seconds));
   return stopped.length > 0 && `no record has come to ${stopped.map(({ name }) => name).join(", ")} for ${duration(age)}`;
 }

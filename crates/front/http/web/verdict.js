@@ -1,6 +1,6 @@
 // The badge, and the sentences that explain it. It says Live only if nothing is known to be wrong.
 
-import { feeding } from "./definition.js";
+import { feeding, isKnown } from "./definition.js";
 import { FRESH_SECONDS, isDown, missing } from "./health.js";
 import { byId, counted, duration, element, show } from "./show.js";
 import * as streams from "./streams.js";
@@ -49,7 +49,8 @@ function waits({ nodes, version, staleness_seconds, version_age_seconds }, isExp
 
 /** The page's class, the badge's text, and the reasons. */
 function judge(status, view, age, error) {
-  const [cluster, input, stopped] = [faults(status), streams.problems(status.streams), streams.stoppage(feeding(status.streams))];
+  const [cluster, input] = [faults(status), streams.problems(status.streams)];
+  const stopped = streams.stoppage(feeding(status.streams), status.views.filter(({ is_table }) => is_table));
   const isLate = age > FRESH_SECONDS;
   const reasons = [
     error && `the subscription failed: ${error}`,
@@ -67,6 +68,7 @@ function judge(status, view, age, error) {
     stopped && ["warning", "No input"],
     cluster.length && ["warning", "Degraded"],
     input.length && ["warning", "Check input"],
+    view && !isKnown() && ["", "Connecting"],
   ];
   return [...(badges.find(Boolean) ?? ["live", "Live"]), reasons.filter(Boolean)];
 }

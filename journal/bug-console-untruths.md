@@ -1,0 +1,16 @@
+# The console showed four untrue things
+
+**Found by** an independent tester (a model), in a browser.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A new page said Live although the main feed had stopped, if another source still had a trickle. | Only a page that had watched a stream flow could miss it. | A view's largest source counts as flowing, if it is a stream of 10,000 records or more. The badge waits until the sources are known. |
+| `1500000000000001 AS cpu_time` was a date, so different numbers looked equal. | The page guessed a type from a column's name. | It no longer guesses. |
+| A followed `ORDER BY max_cpu DESC LIMIT 1000` showed none of the top ten. | A subscription's rows have no order, so the page sorted by the first column and kept 200. | Follow runs the query again each second, and shows what Run would. |
+| Find said "Nothing matches" for a key as the page had shown it. | Without a table of names, only whole keys were looked up. | The page remembers the keys that it has cut short. |
+
+**What remains.** A new page does not notice that a smaller source has stopped, since it cannot tell that from one that rarely changes.
+
+**Test.** [`test_console.py`](../tests/clients/test_console.py).
+
+**Cost.** A followed query is a read each second instead of a subscription. A view whose largest stream was loaded once says No input, although its smaller ones flow.
