@@ -36,7 +36,8 @@ async fn released_entries() -> Result<Vec<Bytes>> {
 
 async fn log_of(parts: &[&[Bytes]]) -> Result<MemoryLog> {
     let log = MemoryLog::new(PARTITIONS);
-    log.append_all(Partition::CONTROL, parts.concat()).await?;
+    log.append_all(Partition::CONTROL, 0, parts.concat())
+        .await?;
     Ok(log)
 }
 
