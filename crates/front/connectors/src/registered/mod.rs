@@ -10,6 +10,8 @@ mod json;
 mod known_files;
 mod protobuf;
 mod registry;
+#[cfg(test)]
+mod tests;
 
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};

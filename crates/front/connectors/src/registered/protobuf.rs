@@ -23,7 +23,14 @@ use crate::message::MAX_MESSAGE_BYTES;
 
 const MAIN: &str = "registered-schema.proto";
 
-pub struct Schema(FileDescriptor);
+const TWO_TYPES: &str = "its type is nested after a map, where serializers number types differently, and it \
+    fits two of them; declare that type at the top of its file";
+
+pub struct Schema {
+    file: FileDescriptor,
+    /// Whether its text leaves out the types of its maps' entries.
+    hides_entries: bool,
+}
 
 /// By name, each as source or as a descriptor in base 64.
 struct Files(BTreeMap<String, String>);
@@ -56,6 +63,7 @@ impl Schema {
         if sources.text.contains("(confluent.") && !sources.text.contains("confluent/meta.proto") {
             sources.text += "\nimport 'confluent/meta.proto';";
         }
+        let hides_entries = sources.text.contains('<');
         sources.references.push((MAIN.into(), sources.text));
         let files = Files(sources.references.into_iter().collect());
         let mut compiler = protox::Compiler::with_file_resolver(files);
@@ -63,28 +71,54 @@ impl Schema {
             .open_file(MAIN)
             .map_err(|error| error.to_string())?;
         let file = compiler.descriptor_pool().get_file_by_name(MAIN);
-        Ok(Self(file.ok_or("that is not valid Protobuf")?))
+        let file = file.ok_or("that is not valid Protobuf")?;
+        Ok(Self {
+            file,
+            hides_entries,
+        })
     }
 
-    pub fn write(&self, mut datum: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
-        let descriptor = self
-            .take_type(&mut datum)
-            .ok_or("that has no such type of message")?;
+    /// Serializers that work from a descriptor count the types of maps' entries, and those that work from the
+    /// text do not. If the two counts lead to different types, the message must fit only one.
+    pub fn write(&self, datum: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
         check_size(datum)?;
-        let decoded =
-            DynamicMessage::decode(descriptor, datum).map_err(|error| error.to_string())?;
+        let by_text = self.hides_entries.then(|| self.find_type(datum, false));
+        let mut types = Vec::from_iter(
+            self.find_type(datum, true)
+                .into_iter()
+                .chain(by_text.flatten()),
+        );
+        types.dedup();
+        let decode = |(ty, rest)| DynamicMessage::decode(ty, rest).map_err(|it| it.to_string());
+        let mut readings = types.into_iter().map(decode);
+        let fits = |it: &DynamicMessage| it.unknown_fields().next().is_none();
+        let first = readings.next().ok_or("that has no such type of message")?;
+        let decoded = match (first, readings.next()) {
+            (only, None | Some(Err(_))) | (Err(_), Some(only)) => only?,
+            (Ok(one), Some(Ok(other))) => match (fits(&one), fits(&other)) {
+                (true, false) => one,
+                (false, true) => other,
+                _ => return Err(TWO_TYPES.into()),
+            },
+        };
         message(&decoded, out)
     }
 
-    /// Takes the list of indexes that leads to the message's type. An empty one means the first.
-    fn take_type(&self, datum: &mut &[u8]) -> Option<MessageDescriptor> {
-        let mut next = || usize::try_from(zigzag(datum)?).ok();
+    /// Follows the list of indexes that leads to the message's type, and gives what comes after it too.
+    /// An empty list means the first type.
+    fn find_type<'a>(
+        &self,
+        mut datum: &'a [u8],
+        counts_entries: bool,
+    ) -> Option<(MessageDescriptor, &'a [u8])> {
+        let mut next = || usize::try_from(zigzag(&mut datum)?).ok();
         let count = next()?;
-        let outermost = self
-            .0
-            .messages()
-            .nth(if count == 0 { 0 } else { next()? })?;
-        (1..count).try_fold(outermost, |outer, _| outer.child_messages().nth(next()?))
+        let outermost = (self.file.messages()).nth(if count == 0 { 0 } else { next()? })?;
+        let is_counted = |it: &MessageDescriptor| counts_entries || !it.is_map_entry();
+        let found = (1..count).try_fold(outermost, |outer, _| {
+            outer.child_messages().filter(is_counted).nth(next()?)
+        })?;
+        (!found.is_map_entry()).then_some((found, datum))
     }
 }
 
