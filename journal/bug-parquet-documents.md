@@ -6,8 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** Every type went to Arrow's JSON writer.
 
-**Fix.** These three are refused by name. JSON nested in a struct is still stored as a string.
+**Fix.** These three are refused by name. JSON inside a struct, a list or a map, which became a string, is now a part of the document.
 
-**Test.** `test_unfaithful_values.py`, except for intervals. The tester's cases for all three pass now.
+**Test.** `test_unfaithful_values.py`. The tester's six cases pass now.
 
 **Cost.** Times in documents are formatted twice.

@@ -6,8 +6,8 @@ Found by an independent tester (a model).
 
 **Cause.** The client trusted pyarrow's inference for columns of objects, and quoted every Decimal.
 
-**Fix.** Documents are written as JSON one by one. Mixed dates and periods raise `TypeError`. A NaN for a TEXT column is still stored as `NaN`.
+**Fix.** Documents are written as JSON one by one. Mixed dates and periods raise `TypeError`. pandas' NaN for a missing text was stored as the word, since JSON needs it quoted. A batch with such a float is now first tried with a number in its place, which a column of text refuses.
 
-**Test.** `test_python_client.py`. Four of the tester's five cases pass now.
+**Test.** `test_python_client.py`, `test_unfaithful_values.py` and `test_drawn_values.py`. The tester's five cases pass now.
 
-**Cost.** Records with a Decimal take a slower encoder.
+**Cost.** Records with a Decimal take a slower encoder. A batch of dictionaries that has NaN or an infinity is sent twice.

@@ -10,6 +10,8 @@ from collections.abc import Iterable, Mapping
 from typing import Any, Protocol
 
 BODY_BYTES = 2 << 20
+# A zero that no encoder writes. It stands for NaN or an infinity in a trial.
+STAND_IN = "0e-0"
 
 
 class ArrowData(Protocol):
@@ -19,6 +21,13 @@ class ArrowData(Protocol):
 
 
 Records = ArrowData | Iterable[Mapping[str, Any]]
+
+
+class QuotedLine(bytes):
+    """A line in which NaN or an infinity is a string, which a column of text would take."""
+
+    trial: bytes
+    """The same with a number in its place."""
 
 
 @dataclasses.dataclass
@@ -32,6 +41,12 @@ class Batch:
     def split(self, parts: int) -> list["Batch"]:
         step = max(1, math.ceil(len(self) / parts))
         return [Batch(self.rows[start : start + step]) for start in range(0, len(self), step)]
+
+    def trial(self) -> bytes | None:
+        """A body that a gateway must find good before this one is sent, if any."""
+        if not (isinstance(self.rows, list) and QuotedLine in map(type, self.rows)):
+            return None
+        return b"\n".join(it.trial if isinstance(it, QuotedLine) else it for it in self.rows)
 
     def encode(self) -> tuple[bytes, str]:
         """Its body, and the media type of that."""
@@ -91,21 +106,27 @@ def line(record: object) -> bytes:
         return ENCODER.encode(record).encode()
     except ValueError:
         # Outside a document, quoted digits fill a column of numbers or of text.
-        return document({key: str(it) if isinstance(it, decimal.Decimal) else it for key, it in record.items()}).encode()
+        record = {key: str(it) if isinstance(it, decimal.Decimal) else it for key, it in record.items()}
+        quoted = QuotedLine(document(record).encode())
+        quoted.trial = document(record, STAND_IN).encode()
+        return bytes(quoted) if quoted.trial == quoted else quoted
 
 
-def document(value: Any) -> str:
-    """JSON in which a Decimal is a number, and NaN and the infinities are strings."""
+def document(value: Any, stand_in: str | None = None) -> str:
+    """JSON in which a Decimal is a number, and NaN and the infinities are strings, unless they have a `stand_in`."""
     if hasattr(value, "tolist") and getattr(value, "dtype", None) is not None and value.dtype.kind not in "mM":
         value = value.tolist()
     if isinstance(value, Mapping):
         names = (ENCODER.encode(key if isinstance(key, str) else json.dumps(key)) for key in value)
-        return "{" + ",".join(f"{name}:{document(item)}" for name, item in zip(names, value.values(), strict=True)) + "}"
+        items = (document(it, stand_in) for it in value.values())
+        return "{" + ",".join(f"{name}:{item}" for name, item in zip(names, items, strict=True)) + "}"
     if isinstance(value, list | tuple):
-        return "[" + ",".join(map(document, value)) + "]"
+        return "[" + ",".join(document(it, stand_in) for it in value) + "]"
     if isinstance(value, decimal.Decimal):
         return str(value) if value.is_finite() else f'"{value}"'
-    return ENCODER.encode(json.dumps(value) if isinstance(value, float) and not math.isfinite(value) else value)
+    if isinstance(value, float) and not math.isfinite(value):
+        return stand_in or ENCODER.encode(json.dumps(value))
+    return ENCODER.encode(value)
 
 
 def as_json(value: Any) -> Any:

@@ -14,7 +14,7 @@ import weakref
 from collections.abc import Iterator
 from urllib.parse import quote, urlencode
 
-from skewproof.bodies import Batch, Records, batches
+from skewproof.bodies import STAND_IN, Batch, Records, batches
 from skewproof.gateways import Gateways, Rejected
 
 
@@ -107,7 +107,19 @@ class Producer:
             del self._pending[0]
         return Saved(self.sequence - first, duplicates)
 
+    def _try(self, trial: bytes) -> None:
+        options = {"dry_run": "true"} | {name: it for name, it in self._options.items() if name != "wait"}
+        try:
+            self._gateways.request(self._path + urlencode(options), trial, "application/x-ndjson")
+        except BaseException as error:
+            self.close()
+            if isinstance(error, Rejected):
+                error.args = (str(error).replace(STAND_IN, "NaN or an infinity; a missing value is None"),)
+            raise
+
     def _post(self, batch: Batch, visible: bool) -> int:
+        if trial := batch.trial():
+            self._try(trial)
         options = {"producer": self.name, "sequence": self.sequence, **self._options, **({"wait": "visible"} if visible else {})}
         unused_from, unanswered = self._unused_from, self._gateways.unanswered
         self._unused_from = max(unused_from, self.sequence + len(batch))

@@ -1,5 +1,10 @@
 """A value that a format's reader would change is stored exactly, or refused."""
 
+import contextlib
+import math
+from pathlib import Path
+
+import duckdb
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -36,3 +41,35 @@ def test_a_row_of_spaced_separators_is_not_taken_for_nulls(cluster: Cluster) -> 
     cluster.sql("CREATE STREAM spaced (a INT, b INT)")
     status, answer = cluster.post("spaced", "p", 0, b"a, b\n1, 2\n, \n", "text/csv")
     assert status == 400 and "empty_rows" in answer["error"]
+
+
+def test_a_missing_text_of_pandas_is_not_stored_as_the_word_nan(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE names (name TEXT, ratio DOUBLE PRECISION)")
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("names")) as producer:
+        with pytest.raises(skewproof.Rejected, match="a missing value is None") as refusal:
+            producer.send([{"name": "a"}, {"name": math.nan}])
+        assert (refusal.value.row, refusal.value.column, producer.pending) == (2, "name", 0)
+        producer.send([{"name": "NaN", "ratio": math.nan}], visible=True)
+    assert cluster.sql("SELECT name, ratio::text FROM names") == [("NaN", "NaN")]
+
+
+def test_json_that_is_nested_in_parquet_stays_a_document(cluster: Cluster, tmp_path: Path) -> None:
+    def post() -> int:
+        headers = {"Content-Type": "application/vnd.apache.parquet"}
+        return int(cluster.request("POST", "/v1/streams/nested/records?wait=visible", path.read_bytes(), headers)[0])
+
+    path = tmp_path / "nested.parquet"
+    cluster.sql("CREATE TABLE nested (k INT, v JSONB)")
+    for text, status in [("[1]", 200), ('1, "other": 2', 400)]:
+        pq.write_table(pa.table({"k": [0], "v": pa.StructArray.from_arrays([pa.array([text], pa.json_())], ["inner"])}), path)
+        assert post() == status
+    duckdb.sql(f"COPY (SELECT 1 AS k, {{'l': ['[1]'::JSON, NULL], 'm': MAP {{'2': '3'::JSON}}, 't': '4'}} AS v) TO '{path}'")
+    assert post() == 200
+    assert cluster.sql("SELECT v FROM nested ORDER BY k") == [({"inner": [1]},), ({"l": [[1], None], "m": {"2": 3}, "t": "4"},)]
+
+
+def test_an_interval_in_parquet_does_not_lose_its_months(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM terms (v JSONB)")
+    duckdb.sql(f"COPY (SELECT {{'term': INTERVAL '11 months 2 days'}} AS v) TO '{tmp_path}/it.parquet'")
+    status, answer = cluster.post("terms", "p", 0, (tmp_path / "it.parquet").read_bytes(), "application/vnd.apache.parquet")
+    assert status == 400 and "an interval" in answer["error"]

@@ -3,13 +3,16 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayRef, AsArray, MapArray, RecordBatch, StringArray, StringBuilder, UInt32Array,
+    Array, ArrayData, ArrayRef, AsArray, MapArray, RecordBatch, StringArray, StringBuilder,
+    UInt32Array,
 };
 use arrow::compute::{cast, is_null, nullif, take};
 use arrow::datatypes::{DataType, Field, FieldRef};
 use arrow::error::ArrowError;
 use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncoder, make_encoder};
 use arrow::util::display::{ArrayFormatter, FormatOptions};
+use serde::de::IgnoredAny;
+use skewproof_columnar::is_json;
 use skewproof_query::{Column, Type};
 
 use crate::Rejection;
@@ -142,7 +145,7 @@ fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
     let options = EncoderOptions::default()
         .with_explicit_nulls(true)
-        .with_encoder_factory(Arc::new(EveryValue));
+        .with_encoder_factory(Arc::new(EveryValue(json_within(&array.to_data()))));
     let mut encoder = make_encoder(&field, array, &options)?;
     let (mut documents, mut json) = (StringBuilder::new(), Vec::new());
     for row in 0..array.len() {
@@ -157,10 +160,34 @@ fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(documents.finish()))
 }
 
+/// The nested arrays whose texts are JSON. Arrow does not show an encoder the fields of lists and maps.
+fn json_within(data: &ArrayData) -> Vec<ArrayData> {
+    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
+    let fields = match data.data_type() {
+        Struct(fields) => &fields[..],
+        List(it)
+        | LargeList(it)
+        | ListView(it)
+        | LargeListView(it)
+        | FixedSizeList(it, _)
+        | Map(it, _) => std::slice::from_ref(it),
+        _ => &[],
+    };
+    let within = |(field, inner): (&FieldRef, &ArrayData)| match is_json(field) {
+        true => vec![inner.clone()],
+        false => json_within(inner),
+    };
+    fields
+        .iter()
+        .zip(data.child_data())
+        .flat_map(within)
+        .collect()
+}
+
 /// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write null. It would also
-/// write a NULL among a dictionary's values as an empty text.
+/// write a NULL among a dictionary's values as an empty text, and the JSON in these arrays as strings.
 #[derive(Debug)]
-struct EveryValue;
+struct EveryValue(Vec<ArrayData>);
 
 struct Written(StringArray);
 
@@ -173,6 +200,14 @@ impl EncoderFactory for EveryValue {
     ) -> Result<Option<NullableEncoder<'a>>, ArrowError> {
         refuse_variant(array.data_type())?;
         let texts = match array.data_type() {
+            // A text that is not one whole value makes its row's document invalid.
+            _ if self.0.iter().any(|it| it.ptr_eq(&array.to_data())) => {
+                let whole =
+                    |it| serde_json::from_str::<IgnoredAny>(it).map_or("<not JSON>", |_| it);
+                let texts = cast(array, &DataType::Utf8)?;
+                let texts = texts.as_string::<i32>().iter().map(|it| it.map(whole));
+                Arc::new(StringArray::from_iter(texts))
+            }
             // Parquet's reader has dropped its months.
             DataType::Interval(_) => {
                 return Err(ArrowError::SchemaError(
