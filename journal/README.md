@@ -250,6 +250,8 @@ These twelve explain most of the design. Read them in this order.
 
 [Known issues](../docs/known-issues.md) says what is left of each.
 
+- [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
+- [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
@@ -328,6 +330,11 @@ These twelve explain most of the design. Read them in this order.
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
 - [Three rare forms of input were misread](bug-rare-input.md)
 - [The Python producer took a redirect for success](bug-redirected-producer.md)
+- [A decimal for a time column ended the gateway](bug-decimal-time-ends-gateway.md)
+- [Parquet values were garbled in JSONB columns](bug-parquet-documents.md)
+- [The Python client changed values](bug-python-changes-values.md)
+- [The Python client lost unfinished writes](bug-python-unfinished-writes.md)
+- [CSV with a space after each separator was misread](bug-spaced-csv.md)
 - [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)
 - [A large statement was seen in parts](bug-statement-in-parts.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
@@ -459,6 +466,13 @@ These twelve explain most of the design. Read them in this order.
 - [Events that could mean two things were taken to mean one](bug-unclear-events.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
+- [A second reading left rows in older states](bug-second-reading-goes-back.md)
+- [A deletion under a wider key removed another row](bug-deletion-under-wider-key.md)
+- [A backfill let a moved key's older change win](bug-late-change-after-backfill.md)
+- [A moved key that was written as a decimal kept its older row](bug-moved-decimal-key.md)
+- [Values that came with a schema were changed or rejected](bug-registered-values.md)
+- [A Protobuf type that was nested after a map was read as its neighbour](bug-nested-protobuf-type.md)
+- [A short stall made a restarted copier ask about each partition singly](bug-stalled-lookups.md)
 
 ### Fixed: security and quotas
 

@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** Only a timestamp in the future is capped like that. A restart lowers the bound only if the remembered messages include the latest.
 
-**Test.** The unit test in `recent.rs`, which does not cover the restart. The tester's script fails no longer on real processes.
+**Test.** The unit tests in `recent.rs`. The tester's script fails no longer on real processes.
 
 **Cost.** More late changes may be rejected after a backfill.

@@ -30,8 +30,10 @@ Within an epoch, new messages before that fork are missed if their timestamps ar
 no epochs, or that resume from an image of their memory. Fingerprints at a few offsets only narrow down where the histories part. One for
 every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/known_issues/test_known_issues_topics.py` shows it.
 
-If a restored partition's retention has
-deleted the fingerprinted offsets before any copier returns, what is left of that epoch is taken for the old one.
+If compaction has removed both fingerprinted messages of a restored epoch, timestamps decide in the same way. That epoch was at first taken for the old one, and its messages were lost, as a reviewer (a model) noted.
+`stretch/tests.rs` now has the case. The price is that a replica which is compacted less than the last could have messages counted twice, if one that only it holds has the epoch's latest timestamp.
+
+If retention has deleted every offset that was copied before any copier returns, the new messages at those offsets are gone. Nothing is left to show that they were new, so the rejects do not name them.
 
 ## The test
 

@@ -8,6 +8,6 @@ Found by an independent tester (a model).
 
 **Fix.** Both take it for a part of the separator if the header has it.
 
-**Test.** `test_unfaithful_values.py` covers the empty row. Both of the tester's cases pass now.
+**Test.** `test_unfaithful_values.py` covers the empty row, and the loader's `text.rs` the cut. Both of the tester's cases pass now.
 
 **Cost.** None is known.

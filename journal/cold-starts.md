@@ -28,6 +28,8 @@ Keeping for ever costs room at each restart of the whole cluster, which rolling 
 
 Releasing them when the store is full was rejected too. A full store costs time and an operator can mend it, and the coordinator names the objects. A deleted checkpoint cannot be mended.
 
+A crash loop therefore adds a set for each run that lives long enough to save one. Reserving nothing for a run that saved nothing would not bound that, since such a run names the blobs of the run before it.
+
 ## How a leader knows whose a reservation is
 
 The old code guessed from versions, and two clones wrote to one name in turn. Now names never collide, and the control state lists the past leaders with the version at which each ended.

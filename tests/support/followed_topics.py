@@ -1,6 +1,8 @@
 """A topic that a test writes, with the table that follows it."""
 
 import json
+import time
+import zlib
 from typing import Any
 
 from support.change_events import new_table
@@ -34,3 +36,15 @@ class Changes(Topic):
 
     def await_copied(self, cluster: Cluster, table: str) -> None:
         cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(self.written,)])
+
+
+def follow_a_topic_that_grew(cluster: Cluster, kafka: Kafka, slow_millis: int) -> str:
+    """Keys get v = 0 in one partition, and then v = 1 where librdkafka puts them among two, from a clock that is this slow."""
+    topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
+    topic.send([(key, {"v": 0}) for key in range(100)], timestamp=now - 1)
+    for partition in range(2):
+        keys = [key for key in range(100) if zlib.crc32(b"%d" % key) % 2 == partition]
+        topic.send([(key, {"v": 1}) for key in keys], partition, timestamp=now - slow_millis)
+    table = topic.table(cluster, "id INT PRIMARY KEY, v INT")
+    topic.await_copied(cluster, table)
+    return table

@@ -66,10 +66,10 @@ class Topic:
         with contextlib.closing(Consumer({**self.connection, "group.id": "unused"})) as consumer:
             eventually(lambda: consumer.get_watermark_offsets(TopicPartition(self.name, partition), PATIENCE)[1] >= end)
 
-    def read_into(self, cluster):
+    def read_into(self, cluster, options=""):
         """The brokers are named only if they do not hold the cluster's log."""
         brokers = "" if "--kafka" in cluster.flags else f", kafka_brokers = '{self.connection['bootstrap.servers']}'"
-        cluster.sql(f"CREATE STREAM s (n BIGINT NOT NULL) WITH (kafka_topic = '{self.name}'{brokers})")
+        cluster.sql(f"CREATE STREAM s (n BIGINT NOT NULL) WITH (kafka_topic = '{self.name}'{brokers}{options})")
         cluster.sql("CREATE MATERIALIZED VIEW counts AS SELECT COUNT(*), COUNT(DISTINCT n) AS apart, SUM(n) FROM s")
 
 

@@ -79,6 +79,27 @@ def test_a_tail_that_was_lost_before_it_was_copied_counts_when_it_comes_back(tmp
         assert cluster.sql(COUNTS) == once_each(range(35))
 
 
+@pytest.mark.parametrize("new", [5, 40], ids=["shorter", "longer"])
+def test_a_stream_that_began_at_the_end_copies_what_is_written_below_it_later(tmp_path, own_kafka, new):
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic = OneCopy(own_kafka)
+        topic.write(range(10))
+        backup = topic.history()
+        topic.write(range(10, 30))
+        topic.read_into(cluster, ", start = 'latest'")
+        topic.write([100])
+        cluster.await_rows(COUNTS, once_each([100]))
+        cluster.stop()
+        topic.return_to(backup)
+        topic.write(range(101, 101 + new))
+        cluster.start()
+        cluster.await_rows(COUNTS, once_each(range(100, 101 + new)))
+        cluster.crash()
+        topic.write([101 + new])
+        cluster.start()
+        cluster.await_rows(COUNTS, once_each(range(100, 102 + new)))
+
+
 def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path, own_kafka):
     copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=1)
 

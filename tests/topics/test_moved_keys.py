@@ -8,7 +8,7 @@ import pytest
 from confluent_kafka.admin import NewPartitions
 
 from support.change_events import columns, event, new_table
-from support.followed_topics import Changes
+from support.followed_topics import Changes, follow_a_topic_that_grew
 from support.harness import PATIENCE, Cluster, eventually
 from support.topics import Topic
 
@@ -190,3 +190,10 @@ def test_the_sources_own_clock_outranks_those_of_two_producers(cluster, kafka):
     table = topic.table(cluster, COLUMNS)
     topic.await_copied(cluster, table)
     assert cluster.sql(f"SELECT v FROM {table}") == [(1,)]
+
+
+@pytest.mark.parametrize("slow_millis", [0, 60_000])
+def test_the_rejects_say_when_timestamps_take_keys_back_to_their_old_partition(cluster, kafka, slow_millis):
+    table = follow_a_topic_that_grew(cluster, kafka, slow_millis)
+    doubts = f"SELECT kafka_partition, error LIKE '%clocks disagree%' FROM {table}_rejected"
+    cluster.await_rows(doubts, [(0, True)] if slow_millis else [])

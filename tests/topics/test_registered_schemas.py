@@ -229,3 +229,18 @@ def test_wrong_options_are_refused(cluster, kafka, options):
     with pytest.raises(psycopg.errors.InvalidParameterValue) as refusal:
         cluster.sql(f"CREATE STREAM wrong (n INT) WITH (kafka_topic = 't', kafka_brokers = '{kafka.bootstrap}', {options})")
     assert "sesame" not in str(refusal.value)
+
+
+def test_the_first_reference_to_a_type_decides_its_version(cluster, kafka, registry):
+    def refer(name, version):
+        return {"name": name, "subject": name, "version": version}
+
+    for symbols in (["RUNNING"], ["FAILED", "RUNNING"]):
+        registry.add("State", {"schema": json.dumps({"type": "enum", "name": "State", "symbols": symbols})})
+    registry.add("Job", {"schema": json.dumps(record("Job", state="State")), "references": [refer("State", 1)]})
+    task = json.dumps(record("Task", state="State", job="Job"))
+    number = registry.add("Task", {"schema": task, "references": [refer("State", 2), refer("Job", 1)]})["id"]
+    topic = Changes(kafka)
+    topic.send([(None, struct.pack("!bi", 0, number) + b"\0\0")])
+    stream = stream_of(cluster, topic, "state TEXT", f"encoding = 'avro', schema_registry = '{registry.url}'")
+    cluster.await_rows(f"SELECT * FROM {stream}_rows", [("FAILED",)])

@@ -1,10 +1,13 @@
 """The options that choose a topic's messages, and their fields."""
 
+from concurrent.futures import ThreadPoolExecutor, wait
+
 from confluent_kafka.admin import NewPartitions
 
 from support.change_events import create
 from support.followed_topics import Changes
-from support.harness import Cluster, eventually
+from support.harness import PATIENCE, Cluster, eventually
+from support.topics import COUNTS, Topic, once_each
 
 
 def test_latest_gives_exactly_what_is_written_after_the_definition(tmp_path, kafka):
@@ -27,6 +30,22 @@ def test_latest_gives_exactly_what_is_written_after_the_definition(tmp_path, kaf
         for name in ("seen", table):
             cluster.await_rows(f"SELECT v FROM {name} ORDER BY v", [(1,), (2,), (3,)])
         assert cluster.sql(f"SELECT error FROM s_rejected UNION ALL SELECT error FROM {table}_rejected") == []
+
+
+def test_latest_waits_for_an_open_transaction_and_copies_nothing_from_before(tmp_path, kafka):
+    topic = Topic(kafka, 1)
+    slow = topic.new_producer({"transactional.id": topic.name, "transaction.timeout.ms": 600_000})
+    slow.init_transactions(PATIENCE)
+    slow.begin_transaction()
+    topic.write([0], producer=slow)
+    topic.write([1])
+    with Cluster(tmp_path, workers=1) as cluster, ThreadPoolExecutor() as pool:
+        creating = pool.submit(topic.read_into, cluster, ", start = 'latest'")
+        assert not wait([creating], timeout=3).done
+        slow.commit_transaction(PATIENCE)
+        creating.result()
+        topic.write([2])
+        cluster.await_rows(COUNTS, once_each([2]))
 
 
 def test_a_table_takes_nested_fields_of_its_rows_and_keys(cluster, kafka):

@@ -46,8 +46,8 @@ use crate::registered::Transcoder;
 use crate::scan::Scanned;
 use crate::sequence::{Earlier, Sequence};
 use crate::stretch::Stretch;
-use crate::topics::{Access, BROKER_TIMEOUT, first_wanted};
-use crate::{Share, Topics, holes, reread, rows};
+use crate::topics::{Access, BROKER_TIMEOUT};
+use crate::{Share, Topics, holes, latest, reread, rows};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -432,10 +432,8 @@ impl Copier {
         let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
         let asked_at = holes::now();
         let mut held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
-        for (partition, offsets) in &mut held {
-            offsets.start =
-                first_wanted(&self.topic, topic.id, *partition).clamp(offsets.start, offsets.end);
-        }
+        let ever = reread::pasts(progress, topic.id, 0..u32::from(rereads) + 1);
+        let cut = latest::keep_wanted(readers.any(), (&self.topic, topic.id), &ever, &mut held)?;
         let is_merged = self.is_in_order() && held.len() > 1;
         let (times, may_move) = (
             distance / overlap::STEP,
@@ -450,6 +448,9 @@ impl Copier {
         for (&partition, offsets) in &held {
             let mut stretch =
                 Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
+            if cut.contains(&partition) {
+                stretch.give_notice(offsets.start, latest::CUT_BELOW_THE_START.into())?;
+            }
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
             if self.stream.table.is_some()

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use anyhow::Result;
 use rdkafka::message::BorrowedMessage;
-use rdkafka::{Message as _, Offset};
+use rdkafka::{Message as _, Offset, Timestamp};
 
 use crate::agreement::Fingerprint;
 use crate::breaks::TopicConsumer;
@@ -31,6 +31,7 @@ pub struct Fetched<'a> {
     pub partition: i32,
     pub fingerprint: Fingerprint,
     pub millis: Option<i64>,
+    pub is_dated_by_broker: bool,
     /// [`Reading::breaks`] when it came.
     pub breaks: u64,
     key: Option<Cow<'a, [u8]>>,
@@ -47,6 +48,7 @@ impl<'a> Fetched<'a> {
             partition: message.partition(),
             fingerprint,
             millis: message.timestamp().to_millis(),
+            is_dated_by_broker: matches!(message.timestamp(), Timestamp::LogAppendTime(_)),
             breaks,
             key: message.key().map(Cow::from),
             value: message.payload().map(Cow::from),
@@ -62,6 +64,7 @@ impl<'a> Fetched<'a> {
             partition,
             fingerprint,
             millis: None,
+            is_dated_by_broker: false,
             breaks: 0,
             key: raw.key.map(Cow::from),
             value: raw.value.map(Cow::from),

@@ -199,6 +199,12 @@ impl History {
             if !self.forks_at(message, span, source)? {
                 return Ok(Verdict::Repeat);
             }
+            if previous.is_none_or(|it| it.epoch == message.epoch) {
+                self.doubt = Some(
+                    "the partition was rewritten within a leader epoch: new messages before this \
+                 offset were missed if their timestamps were no later than those already copied",
+                );
+            }
             span = self.begin(message, message.offset, true);
         }
         let numbers = self.next(span)?..number + 1;
@@ -345,14 +351,12 @@ impl History {
         let is_replaced = message.offset == offset && !matches(message.checksum);
         let mut is_new = is_replaced;
         // The latest timestamp is known only for a span that has had notes from its start.
-        if !is_replaced && message.millis > copied.latest_millis && copied.first.is_some() {
-            is_new = holds(source.at(offset)?, span.epoch, offset, matches) == Some(false);
-        }
-        if is_new {
-            self.doubt = Some(
-                "the partition was rewritten within a leader epoch: new messages before this \
-                 offset were missed if their timestamps were no later than those already copied",
-            );
+        if let Some(first) = copied.first.filter(|_| !is_replaced)
+            && message.millis > copied.latest_millis
+        {
+            // If compaction has removed the last, a message among the copied ones is new by its time alone.
+            let holds_last = holds(source.at(offset)?, span.epoch, offset, matches);
+            is_new = !holds_last.unwrap_or(message.offset < first.offset);
         }
         Ok(is_new)
     }

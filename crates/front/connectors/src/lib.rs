@@ -24,6 +24,7 @@ mod horizon;
 mod lag;
 mod lanes;
 mod last_changes;
+mod latest;
 mod lookups;
 mod lsn;
 mod merge;
@@ -51,7 +52,6 @@ pub use registered::RegistrySettings;
 use skewproof_gateway::Client;
 use skewproof_net::{NodeStatus, Status};
 use skewproof_query::SqlError;
-use tokio::task::JoinError;
 pub use topics::Topics;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -146,9 +146,12 @@ impl Team {
 pub fn check_new_topics(client: &Client, topics: Topics) {
     client.check_topics_with(move |topic| {
         let topics = topics.clone();
-        let check = tokio::task::spawn_blocking(move || topics.check(&topic));
-        let failed = |error: JoinError| Err(SqlError::internal(error));
-        check.map(move |ended| ended.unwrap_or_else(failed)).boxed()
+        let (sender, verdict) = tokio::sync::oneshot::channel();
+        tokio::task::spawn_blocking(move || {
+            let checked = topics.check(&topic, || sender.is_closed());
+            let _is_still_wanted = sender.send(checked);
+        });
+        verdict.map(|it| it.map_err(SqlError::internal)?).boxed()
     });
 }
 

@@ -51,6 +51,8 @@ pub struct Message {
     pub has_moved: bool,
     /// Whether it is skipped, since its key has a later change from another partition in the same entry.
     pub is_superseded: bool,
+    /// What the rejects say about it, although it is applied.
+    pub notice: Option<&'static str>,
 }
 
 impl Message {
@@ -81,6 +83,7 @@ impl Message {
             turn: 0,
             has_moved: false,
             is_superseded: false,
+            notice: None,
         }
     }
 

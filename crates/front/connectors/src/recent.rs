@@ -43,8 +43,8 @@ pub struct Origin {
 pub enum Succession {
     /// That one is in the same partition, or is not remembered.
     InPlace,
-    /// It is the later, and that one is in another partition.
-    Moved,
+    /// It is the later, and that one is in this other partition.
+    MovedFrom(i32),
     /// It must not be applied, for this reason.
     Outdated(String),
 }
@@ -144,7 +144,7 @@ impl Recent {
                     && new.lsn.is_none_or(|it| old.lsn <= Some(it))
                     && (new.source_millis).is_none_or(|it| old.source_millis <= Some(it)) =>
             {
-                Succession::Moved
+                Succession::MovedFrom(old.partition)
             }
             Some(old) => {
                 return Succession::Outdated(format!(
@@ -203,7 +203,7 @@ mod tests {
         };
         assert_eq!(note(1, 0, 0, 10), Succession::InPlace);
         assert_eq!(note(1, 0, 1, 9), Succession::InPlace);
-        assert_eq!(note(1, 1, 0, 20), Succession::Moved);
+        assert_eq!(note(1, 1, 0, 20), Succession::MovedFrom(0));
         (2..500).for_each(|offset| drop(note(2, 0, offset, 15)));
         assert!(matches!(note(1, 0, 500, 20), Succession::Outdated(_)));
         (1..500).for_each(|offset| drop(note(3, 1, offset, 30)));
@@ -213,5 +213,22 @@ mod tests {
         assert_eq!(note(4, 1, 500, 90), Succession::InPlace);
         (501..999).for_each(|offset| drop(note(3, 1, offset, 31)));
         assert_eq!(note(4, 0, 503, 80), Succession::Outdated(TOO_LATE.into()));
+    }
+
+    #[test]
+    fn a_restart_within_a_backfill_does_not_hide_how_late_the_forgotten_changes_are() {
+        let origin = |partition, millis| Origin {
+            partition,
+            offset: 0,
+            millis,
+            lsn: None,
+            source_millis: None,
+        };
+        let mut recent = Recent::new(2, 1, true);
+        recent.start_after(1, 90, false);
+        recent.forget_the_oldest(1000);
+        recent.note(&vec![Value::Int(3)], origin(1, 31), false);
+        let late = recent.note(&vec![Value::Int(4)], origin(0, 80), true);
+        assert_eq!(late, Succession::Outdated(TOO_LATE.into()));
     }
 }

@@ -13,7 +13,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use skewproof_input::Span;
-use skewproof_query::MessageKey;
 
 use crate::agreement::Fingerprint;
 use crate::changes::{Changes, Deletion};
@@ -126,8 +125,7 @@ impl<'a> Scan<'a> {
             self.gaps_until = self.gaps_until.max(missing_until);
             self.has_long_gap |= expected + 1 < it.offset;
         }
-        let has_keys = changes.topic().spelling.message_key != Some(MessageKey::Other);
-        let key = fetched.stored_key().filter(|_| has_keys);
+        let key = changes.placed_key(fetched.stored_key());
         if let Some(placement) = &mut self.placement {
             placement.note(key, partition, it.millis);
         }

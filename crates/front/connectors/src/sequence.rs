@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_input::{Progress, TopicPlace};
-use skewproof_query::{MessageKey, Stream};
+use skewproof_query::Stream;
 
 use crate::changes::{Change, Changes, Deletion};
 use crate::describe::Description;
@@ -21,6 +21,10 @@ use crate::recent::{Origin, Recent, Succession};
 use crate::reread::Past;
 use crate::scan::{BELOW_THE_FLOOR, Scanned};
 
+const MOVED_BACK: &str = "this change is applied after one in its key's new partition, by their \
+    timestamps, as later ones may be; if the producers' clocks disagree, such rows are out of date, so \
+    write them again, and give the topic message.timestamp.type=LogAppendTime";
+
 pub struct Sequence {
     changes: Changes,
     /// For each partition, the deletion that its last message was, or was the tombstone of.
@@ -30,6 +34,8 @@ pub struct Sequence {
     earlier: Earlier,
     /// The partitions whose last new message was below the floor.
     passing_over: BTreeSet<i32>,
+    /// The partitions for which [`MOVED_BACK`] has been said.
+    moved_back: BTreeSet<i32>,
 }
 
 /// The messages that a [second reading](crate::reread) must not apply.
@@ -56,6 +62,7 @@ impl Sequence {
             recent,
             earlier,
             passing_over: BTreeSet::new(),
+            moved_back: BTreeSet::new(),
         })
     }
 
@@ -101,14 +108,22 @@ impl Sequence {
         }
         let message = match followed.transpose()? {
             Err(why) => Message::bad(place, fetched.millis, why),
-            Ok((mut change, has_moved)) => {
+            Ok((mut change, moved_from)) => {
                 let stream = self.changes.stream();
                 let lsn_version = self
                     .order
                     .give_version(fetched.partition, &mut change, stream);
                 let json = change.to_json(stream);
                 let mut message = Message::new(place, fetched.millis, Some(json.as_bytes()));
-                (message.lsn_version, message.has_moved) = (lsn_version, has_moved);
+                (message.lsn_version, message.has_moved) = (lsn_version, moved_from.is_some());
+                let is_by_clocks = change.source_millis.is_none() && change.lsn.is_none();
+                if is_by_clocks
+                    && moved_from.is_some_and(|it| self.is_home(fetched, it))
+                    && !fetched.is_dated_by_broker
+                    && self.moved_back.insert(partition)
+                {
+                    message.notice = Some(MOVED_BACK);
+                }
                 message.doubts = change.doubts;
                 message
             }
@@ -124,16 +139,21 @@ impl Sequence {
         (self.earlier.scanned.last_changes).judge(place, change.source_millis)
     }
 
-    /// A message's change, and whether its key has moved.
+    /// Whether a stock partitioner now puts a message's key in this partition.
+    fn is_home(&self, fetched: &Fetched, partition: i32) -> bool {
+        let placement = self.recent.as_ref().and_then(|it| it.placement.as_ref());
+        (placement.zip(self.changes.placed_key(fetched.stored_key())))
+            .is_some_and(|(it, key)| it.is_home(key, partition))
+    }
+
+    /// A message's change, and the partition that its key has moved from.
     fn follow<'a>(
         &mut self,
         fetched: &'a Fetched,
         is_new: bool,
-    ) -> Result<Option<(Change<'a>, bool)>, String> {
+    ) -> Result<Option<(Change<'a>, Option<i32>)>, String> {
         if let Some(placement) = self.recent.as_mut().and_then(|it| it.placement.as_mut()) {
-            let has_keys = (self.changes.stream().topic.iter())
-                .all(|it| it.spelling.message_key != Some(MessageKey::Other));
-            let key = fetched.stored_key().filter(|_| has_keys);
+            let key = self.changes.placed_key(fetched.stored_key());
             placement.note(key, fetched.partition, fetched.fingerprint.millis);
         }
         let deletion = self.deletions.entry(fetched.partition).or_default();
@@ -155,7 +175,8 @@ impl Sequence {
             |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin, is_new));
         match self.recent.as_mut().and_then(note) {
             Some(Succession::Outdated(why)) => Err(why),
-            succession => Ok(Some((change, succession == Some(Succession::Moved)))),
+            Some(Succession::MovedFrom(other)) => Ok(Some((change, Some(other)))),
+            _ => Ok(Some((change, None))),
         }
     }
 }

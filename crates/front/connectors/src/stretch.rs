@@ -201,8 +201,13 @@ impl Stretch {
                 messages: Vec::new(),
             });
             piece.numbers.end = numbers.end;
-            if verdict.is_new() {
-                (piece.messages).extend(read(TopicPlace::from_number(numbers.end - 1)));
+            if verdict.is_new()
+                && let Some(read) = read(TopicPlace::from_number(numbers.end - 1))
+            {
+                if let Some(notice) = read.notice {
+                    self.give_notice(message.offset, notice.into())?;
+                }
+                piece.messages.push(read);
             }
             self.pieces.push(piece);
         }
@@ -220,7 +225,8 @@ impl Stretch {
         Ok(verdict)
     }
 
-    fn give_notice(&mut self, offset: u64, notice: String) -> Result<()> {
+    /// Adds a row to the rejects, unless that place has one.
+    pub fn give_notice(&mut self, offset: u64, notice: String) -> Result<()> {
         let place = place(self.position.epoch(), offset)?;
         self.notices.push(Message::bad(place, None, notice));
         Ok(())

@@ -6,16 +6,16 @@
 
 use std::time::{Duration, Instant};
 
+use rdkafka::ClientConfig;
 use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
-use rdkafka::{ClientConfig, Offset};
 use skewproof_log::{Brokers, Topic as LogTopic};
 use skewproof_query::{SqlError, Topic, TopicEncoding, TopicStart};
 use tokio::runtime::Handle;
 
 use crate::breaks::{Breaks, TopicConsumer};
 use crate::describe::{TopicError, describe};
-use crate::readers::offsets_of;
+use crate::latest::end_of;
 use crate::registered::{RegistrySettings, Transcoder};
 
 /// How long a request to the brokers may take.
@@ -95,9 +95,13 @@ impl Topics {
         Ok(consumer_settings(brokers))
     }
 
-    /// Fails unless a new stream can read the topic now, and says where it would start. This blocks for up
-    /// to a few seconds.
-    pub(crate) fn check(&self, topic: &Topic) -> Result<TopicStart, SqlError> {
+    /// Fails unless a new stream can read the topic now, and says where it would start. This blocks, but for
+    /// only a few seconds once the caller `has_left`.
+    pub(crate) fn check(
+        &self,
+        topic: &Topic,
+        has_left: impl Fn() -> bool,
+    ) -> Result<TopicStart, SqlError> {
         if topic.encoding != TopicEncoding::Json {
             Transcoder::new(topic, self.registry.as_ref(), Handle::current())
                 .map_err(|error| SqlError::new("22023", format!("{error:#}")))?;
@@ -124,36 +128,16 @@ impl Topics {
         match log_prefix_of(&topic.name).is_some_and(is_log) {
             true => Err(internal(topic)),
             false if topic.start != TopicStart::Latest => Ok(topic.start.clone()),
-            false => end_of(&consumer, &topic.name).map_err(|error| unreadable(topic, error)),
+            false => {
+                let access = Access {
+                    topics: self,
+                    topic,
+                    has_large_batches: false,
+                };
+                end_of(access, has_left)
+                    .map_err(|it| it.downcast().unwrap_or_else(|it| unreadable(topic, it)))
+            }
         }
-    }
-}
-
-fn end_of(consumer: &TopicConsumer, topic: &str) -> anyhow::Result<TopicStart> {
-    let found = describe(consumer.client(), topic, BROKER_TIMEOUT)?;
-    let ends = offsets_of(
-        consumer,
-        topic,
-        &Vec::from_iter(0..found.partitions),
-        Offset::End,
-    )?;
-    Ok(TopicStart::Offsets(
-        halves(found.id),
-        ends.into_values().collect(),
-    ))
-}
-
-fn halves(id: u128) -> [u64; 2] {
-    [(id >> 64) as u64, id as u64]
-}
-
-/// The offset below which a stream wants nothing of a partition, while its topic has this `id`.
-pub(crate) fn first_wanted(topic: &Topic, id: u128, partition: i32) -> u64 {
-    match &topic.start {
-        TopicStart::Offsets(of, ends) if *of == halves(id) => {
-            ends.get(partition as usize).copied().unwrap_or(0)
-        }
-        _ => 0,
     }
 }
 

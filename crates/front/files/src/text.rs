@@ -148,6 +148,12 @@ mod tests {
     }
 
     #[test]
+    fn a_quote_may_follow_the_space_after_a_separator_if_the_header_has_those() {
+        let found = pieces("a, b\n1, \"x\ny\"\n2, z", Syntax::Csv(b','));
+        assert_eq!(found, ["a, b\n1, \"x\ny\"\n", "a, b\n2, z"]);
+    }
+
+    #[test]
     fn json_is_cut_only_between_its_outermost_objects() {
         let [one, other] = [r#"{"a":[1,{}],"b":"\"},"}"#, r#"{"c":"\\"}"#];
         assert_eq!(pieces(&format!("{one}{other}"), Syntax::Json), [one, other]);

@@ -54,10 +54,12 @@ pub enum TopicStart {
     /// At all that the topic holds.
     #[default]
     Earliest,
-    /// At its end. A gateway turns this into the next before it logs the definition.
+    /// At its end. A gateway turns this into [`Self::Ends`] before it logs the definition.
     Latest,
     /// At these offsets, by partition, while the topic has the id whose halves these are.
     Offsets([u64; 2], Vec<u64>),
+    /// The same, each with a timestamp that is later than those of all the messages before it.
+    Ends([u64; 2], Vec<(u64, u64)>),
 }
 
 /// How a topic's messages change a table.

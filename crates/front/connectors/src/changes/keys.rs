@@ -259,6 +259,11 @@ impl Changes {
         })))
     }
 
+    /// A message's key, if that is what keeps a row's changes together.
+    pub fn placed_key<'a>(&self, key: Option<&'a [u8]>) -> Option<&'a [u8]> {
+        key.filter(|_| !self.ignores_keys())
+    }
+
     fn ignores_keys(&self) -> bool {
         self.topic().spelling.message_key == Some(MessageKey::Other)
     }

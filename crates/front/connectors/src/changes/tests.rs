@@ -168,3 +168,35 @@ fn logical_types_follow_the_schema_or_else_the_definition() {
         }
     }
 }
+
+#[test]
+fn a_deletions_mark_may_be_in_upper_case() {
+    let value = r#"{"ID": 1, "NAME": "a", "__DELETED": "true"}"#;
+    assert_eq!(read(PLAIN, None, Some(value)), "1||t");
+}
+
+#[test]
+fn a_bare_key_may_follow_a_registrys_prefix() {
+    assert_eq!(read(PLAIN, Some("\0\0\0\0\u{1}7"), None), "7||t");
+}
+
+#[test]
+fn a_streams_paths_into_an_event_are_read_by_its_schema() {
+    let mut catalog = Catalog::default();
+    let options = "kafka_topic = 't', epoch = 'ms', fields = 'placed = after.placed'";
+    (catalog.apply(&format!(
+        "CREATE STREAM s (placed TIMESTAMP) WITH ({options})"
+    )))
+    .unwrap();
+    let stream = catalog.stream("s").unwrap();
+    let event = r#"{"schema": {"type": "struct", "fields": [{"field": "op"}, {"field": "after", "fields": [
+        {"field": "NAME", "name": "io.debezium.time.MicroTimestamp"}]}]}, "payload": {"op": "c", "after": {"NAME": 1500}}}"#;
+    for event in ["placed", "PLACED"].map(|it| event.replace("NAME", it)) {
+        let records = Records::default().read(stream, event.as_bytes()).unwrap();
+        let (batch, _) = decode_objects(stream, &[&records[0]]).unwrap();
+        assert_eq!(
+            Value::from_array(batch.column(0), 0),
+            Value::Timestamp(1500)
+        );
+    }
+}

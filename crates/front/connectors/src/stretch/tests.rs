@@ -235,6 +235,17 @@ fn a_partition_that_is_rewritten_within_an_epoch_is_reported_and_copied() -> Res
 }
 
 #[test]
+fn a_restored_partition_is_known_by_its_times_once_compaction_has_taken_the_fingerprints()
+-> Result<()> {
+    let backup = Partition::default().with(0, 0..100);
+    let mut restored = backup.with(1, 1000..1090);
+    (restored.messages).retain(|it| ![100, 149].contains(&it.offset));
+    let cluster = copy_all(&[backup.with(1, 100..150), restored])?;
+    assert!(cluster.records(1).is_empty());
+    Ok(())
+}
+
+#[test]
 fn a_copier_that_reads_on_into_another_history_starts_again() -> Result<()> {
     let kept = Partition::default().with(0, 0..10);
     let mut stretch = Cluster::new()?.fetch(&kept.with(1, 10..15), usize::MAX)?;

@@ -1,0 +1,15 @@
+# A moved key keeps its older row if its producers' clocks disagree
+
+Found by a reviewer (a model). It is open, but mostly no longer silent.
+
+**How it shows.** A topic of plain rows grows, and a producer with a slow clock writes a key's next change to its new partition. A table that reads both changes from a backlog keeps the older.
+
+**Cause.** Partitions are merged by timestamps.
+
+**Why the row cannot be put right.** Letting the key's new partition win was considered. But a producer that has not yet heard of the new partition writes the very same messages, with true timestamps, and there the old partition must win.
+
+**What was done.** If timestamps take a key out of the partition where a stock partitioner now puts it, the rejects say so, once for each partition and run of the copier. They do not for another partitioner, for messages without keys, or if the first change is no longer [remembered](../crates/front/connectors/src/recent.rs).
+
+**Test.** `test_the_rejects_say_when_timestamps_take_keys_back_to_their_old_partition`. An expected failure in `test_known_issues_topics.py` asks for the right row.
+
+**Cost.** A producer that is slow to hear of new partitions causes the same row in the rejects, although the table is right.
