@@ -6,7 +6,7 @@ import decimal
 import json
 import math
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Protocol
 
 BODY_BYTES = 2 << 20
@@ -60,12 +60,42 @@ class Batch:
         return sink.getvalue().to_pybytes(), "application/vnd.apache.arrow.stream"
 
 
+class Taken:
+    """Keeps what a source has given, since many can be read only once."""
+
+    def __init__(self, source: Any) -> None:
+        self._source, self._is_reader = source, hasattr(source, "read_next_batch")
+        is_whole = isinstance(source, Mapping | Sequence) or hasattr(source, "iloc") or hasattr(source, "__arrow_c_stream__")
+        self._items: list[Any] | None = None if is_whole and not self._is_reader else []
+        self._rest = iter(() if self._items is None else source)
+
+    def take_all(self) -> None:
+        """After an interrupt, it goes on with whatever the source still gives."""
+        if self._items is not None:
+            # A source may fill one dictionary again and again.
+            for item in self._rest:
+                self._items.append(item)
+                self._items[-1] = item if self._is_reader else Encoded(line(item))
+
+    def batches(self) -> list[Batch]:
+        if self._is_reader:
+            import pyarrow
+
+            return batches(pyarrow.Table.from_batches(self._items, self._source.schema))
+        return batches(self._source if self._items is None else self._items)
+
+
+@dataclasses.dataclass
+class Encoded:
+    line: bytes
+
+
 def batches(records: Any) -> list[Batch]:
     if isinstance(records, Mapping):
         raise TypeError("expected a table or a list of records, found one dictionary")
     is_pandas = hasattr(records, "iloc")
     if not (is_pandas or hasattr(records, "__arrow_c_stream__")):
-        lines = [line(record) for record in records]
+        lines = [it.line if isinstance(it, Encoded) else line(it) for it in records]
         return Batch(lines).split(1 + sum(map(len, lines)) // BODY_BYTES)
     import pyarrow
 
@@ -89,14 +119,43 @@ def from_pandas(frame: Any) -> Any:
     named = [name for name in frame.index.names if name is not None and name not in frame.columns]
     frame = frame.reset_index(named) if named else frame.copy(deep=False)
     for name, column in list(frame.items()):
-        if column.dtype.name.startswith("period"):
+        if getattr(column.dtype, "categories", column).dtype.name.startswith("period"):
             raise TypeError(f"column {name} holds periods; convert them with to_timestamp()")
         kinds = set(map(type, column.dropna())) if column.dtype == object else set()
-        if any(issubclass(kind, Mapping | list | tuple) for kind in kinds):
-            frame[name] = column.map(document, na_action="ignore")
-        elif datetime.date in kinds and len(kinds) > 1:
-            raise TypeError(f"column {name} mixes dates with other values; give them all one type")
+        if any(issubclass(kind, Mapping | list | tuple) or kind.__name__ == "ndarray" for kind in kinds):
+            if not has_one_shape(column):
+                frame[name] = column.map(lambda it: document(without_pandas(it, is_short=True)), na_action="ignore")
+        elif len({(issubclass(kind, datetime.date), issubclass(kind, datetime.datetime)) for kind in kinds}) > 1:
+            raise TypeError(f"column {name} mixes dates or times with other values; give them all one type")
     return pyarrow.Table.from_pandas(frame, preserve_index=False)
+
+
+def has_one_shape(column: Any) -> bool:
+    """Whether the type that pyarrow infers for some nested values holds each as it is."""
+    import pyarrow
+
+    try:
+        return bool(pyarrow.array(column).to_pylist() == [without_pandas(it, is_short=False) for it in column])
+    except (pyarrow.ArrowException, TypeError, OverflowError):
+        return False
+
+
+def without_pandas(value: Any, is_short: bool) -> Any:
+    """With None for whatever pandas calls missing, and no type of numpy. A short float32 keeps only its own digits."""
+    import numpy
+    import pandas
+
+    if isinstance(value, Mapping):
+        return {key: without_pandas(it, is_short) for key, it in value.items()}
+    if isinstance(value, list | tuple | numpy.ndarray):
+        return [without_pandas(it, is_short) for it in value]
+    if pandas.isna(value):
+        return None
+    if isinstance(value, numpy.datetime64):
+        return pandas.Timestamp(value)
+    if is_short and isinstance(value, numpy.floating):
+        return float(str(value))
+    return value.item() if isinstance(value, numpy.generic) else value
 
 
 def line(record: object) -> bytes:
@@ -130,7 +189,7 @@ def document(value: Any, stand_in: str | None = None) -> str:
 
 
 def as_json(value: Any) -> Any:
-    if isinstance(value, datetime.date):
+    if isinstance(value, datetime.date | datetime.time):
         text = value.isoformat()
         return None if text == "NaT" else text
     if isinstance(value, decimal.Decimal):

@@ -11,10 +11,9 @@ import os
 import threading
 import uuid
 import weakref
-from collections.abc import Iterator
 from urllib.parse import quote, urlencode
 
-from skewproof.bodies import STAND_IN, Batch, Records, batches
+from skewproof.bodies import STAND_IN, Batch, Records, Taken
 from skewproof.gateways import Gateways, Rejected
 
 
@@ -49,23 +48,22 @@ class Producer:
         """Returns once the records are saved or, with `visible`, once every read sees them.
 
         After `Rejected`, those before `sequence` are saved, and the others are dropped unless they are `pending`.
-        After any other error, do not send them again: they are pending, and `flush` or the next `send` goes on with them.
+        After `Unavailable` or an interrupt they are pending, and `flush` or the next `send` goes on with them.
+        If their source fails, or one cannot be encoded, none is saved or pending.
         """
-        is_queued = False
+        is_queued, taken = False, Taken(records)
         try:
-            if isinstance(records, Iterator) and not hasattr(records, "__arrow_c_stream__"):
-                source, records = records, []
-                records.extend(source)
-            new = batches(records)
+            taken.take_all()
+            new = taken.batches()
             with self._turn:
                 self._pending += new
                 is_queued = True
                 return self._flush(visible)
-        except BaseException:
-            # An interrupt must leave them pending. A record that cannot be encoded fails again here, and leaves none.
-            if not is_queued:
+        except BaseException as error:
+            if not (is_queued or isinstance(error, Exception)):
+                taken.take_all()
                 with self._turn:
-                    self._pending += batches(records)
+                    self._pending += taken.batches()
             raise
 
     def flush(self, *, visible: bool = False) -> Saved:

@@ -14,7 +14,7 @@ import pyarrow as pa
 import pytest
 
 import skewproof
-from skewproof.bodies import batches
+from skewproof.bodies import Taken, batches
 from skewproof.gateways import Gateways
 from support.harness import PATIENCE, Cluster
 
@@ -197,3 +197,36 @@ def test_a_silent_gateway_does_not_outlast_the_patience(monkeypatch) -> None:
     with ThreadPoolExecutor() as pool, socket.create_server(("127.0.0.1", 0)) as silent:
         producer = skewproof.Client(f"http://127.0.0.1:{silent.getsockname()[1]}", patience=0.1).producer("s")
         assert isinstance(pool.submit(producer.send, [{"k": 1}]).exception(PATIENCE), skewproof.Unavailable)
+
+
+def test_a_source_that_fails_leaves_nothing_pending() -> None:
+    class Once:
+        def __init__(self, *records):
+            self.records = iter(records)
+
+        def __iter__(self):
+            return ({"n": 1 // n if isinstance(n, int) else n} for n in self.records)
+
+    producer = skewproof.Client("http://unused").producer("s")
+    for bad, error in [(b"", TypeError), (0, ZeroDivisionError)]:
+        with pytest.raises(error):
+            producer.send(Once(1, bad, 1))
+        assert producer.pending == 0
+
+
+def test_a_source_may_fill_one_dictionary_again() -> None:
+    record = {}
+    taken = Taken(record.update(n=n) or record for n in range(2))
+    taken.take_all()
+    assert taken.batches()[0].rows == [b'{"n":0}', b'{"n":1}']
+
+
+def test_nested_values_of_one_shape_stay_nested_and_missing_ones_are_null() -> None:
+    def sent(*values):
+        return batches(pd.DataFrame({"v": list(values)}))[0].rows["v"].to_pylist()
+
+    assert sent({"host": "a"}, {"host": math.nan}) == [{"host": "a"}, {"host": None}]
+    assert sent({"a": [pd.NA, math.nan]}, {"b": pd.Series([0.1], dtype="float32")[0]}) == ['{"a":[null,null]}', '{"b":0.1}']
+    assert sent(*(pd.Series([it]).to_numpy() for it in ({"a": 1}, {"b": 2}))) == ['[{"a":1}]', '[{"b":2}]']
+    with pytest.raises(TypeError):
+        sent(AT, 1_700_000_000)
