@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** A deletion or tombstone is rejected if its row differs in the key's other columns. Columns that the table lacks cannot be compared.
 
+The first fix took NULL for a difference, and so kept deleted rows after `ADD COLUMN`. It also made a column named `"_Deleted"` delete its rows. A second tester (a model) found both. NULL now matches, and a field with a column's very name is no mark. The crate's own tests cover them.
+
 **Test.** `test_a_deletion_under_a_wider_key_leaves_another_row_alone`. The tester's script fails no longer on real processes.
 
 **Cost.** Each such deletion looks its row up.

@@ -8,6 +8,8 @@ Found by an independent tester (a model).
 
 **Fix.** Wrappers are written as floats, and whole floats below 2^64 with all their digits. References are walked in Confluent's order. An event's fields are listed too, keys are unwrapped, and the missing files are known.
 
-**Test.** `registered/tests.rs`, `changes/tests.rs`, `test_registered_schemas.py` and `test_drawn_values.py`. None of them covers binary keys. The tester's scripts pass on real processes, including the one for binary keys, which first gave no verdict.
+Unwrapping keys first took some of Java's binary longs for JSON after a prefix, so that a tombstone deleted another row, as a second tester (a model) found. Such a key of eight bytes now needs `message_key = 'json'`.
+
+**Test.** `registered/tests.rs`, `changes/tests.rs`, `test_registered_schemas.py` and `test_drawn_values.py`. None of them covers the stall. The tester's scripts pass on real processes, including the one for binary keys, which first gave no verdict.
 
 **Cost.** None is known.

@@ -19,10 +19,19 @@ Found by an independent tester (a model). A developer (a model) found the cases 
 | A deletion event was passed over for its tombstone, and the tombstone as a repeat of that event. | The event is the last change. |
 | A topic was compacted once, and no longer is. | Any gap of two offsets makes every gap count as dropped messages. |
 
+**The third fix.** A second independent tester (a model) tried the first fix on real processes, and found these too. 22415ca5 had neither of the first two.
+
+| Case | Now |
+|---|---|
+| A last message that had always been bad hid its key's good change. | It does not count if the view of the rejects lists it once for each earlier reading. Without that proof it still does. |
+| A moved key's timestamps fell in its new partition. | Each partition's last and greatest timestamps must both be the later. |
+| The old copier saved changes during the scan. | A reading closes the earlier ones, and only then scans. |
+| A column that 22415ca5 had renamed turned NULL, since its former name was not noted. | A change that was applied before is rejected if it now lacks a field for a value in its row. |
+
 **What remains.** Kafka's client does not show markers. So a topic that was once compacted, and whose gaps are all of one offset, can still bring back a moved key's row. So can a last message that has no key and whose schema the registry has lost. Neither was forced. An aborted transaction counts as dropped messages, which only lists changes in the rejects.
 
-**Test.** [`scan/tests.rs`](../crates/front/connectors/src/scan/tests.rs) grows, compacts, trims and cuts a model topic between readings, and has each case above but the fourth. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
+**Test.** [`scan/tests.rs`](../crates/front/connectors/src/scan/tests.rs) grows, compacts, trims and cuts a model topic between readings, and has each case above but the ties and the old copier. The latter is in `test_altered_tables.py`. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
 
 `test_changes_before_a_hole...` failed after the first fix, and its topic was then made compacted, on a guess. The cause was a race in the test. It needs the abort's marker before its next message, and in 16 of 20 tries on a busy host the marker came after it, which left a gap of one. The test now waits for the marker, and runs on both kinds of topic.
 
-**Cost.** Every reading now scans first, even with one partition, and again after a restart. The gateway holds about 100 bytes and a tree's overhead for each key until its copier restarts. If a key's last change is still rejected, an earlier rejected one is not applied either.
+**Cost.** Every reading now scans first, even with one partition, and again after a restart. The gateway holds about 100 bytes and a tree's overhead for each key until its copier restarts. A scan first reads up to a million rejects, and a change that lacks a field has its row looked up.

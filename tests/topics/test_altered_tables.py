@@ -7,6 +7,7 @@ import pytest
 
 from support.followed_topics import Changes
 from support.harness import PATIENCE, Cluster
+from support.registry import Registry
 
 COLUMNS = "id INT PRIMARY KEY, at TIMESTAMP, __source_lsn BIGINT"
 
@@ -200,3 +201,19 @@ def test_a_deletion_under_a_wider_key_leaves_another_row_alone(cluster, kafka):
     topic.await_copied(cluster, table)
     assert cluster.sql(f"SELECT * FROM {table}") == [(1, "west")]
     cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(2,)])
+
+
+def test_a_second_reading_shuts_out_the_first_before_it_scans(cluster, kafka):
+    """What the first saved during the scan would be replaced by older changes. This scan waits for the registry."""
+    with Registry() as registry:
+        registry.add("a", {"schema": '{"type": "record", "name": "a", "fields": [{"name": "id", "type": "int"}]}'})
+        topic = Changes(kafka)
+        topic.send([(None, b"\0\0\0\0\1\2")])
+        options = f"encoding = 'avro', schema_registry = '{registry.url}'"
+        table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP", options)
+        topic.await_copied(cluster, table)
+        registry.is_down = True
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+        cluster.await_rows(f"SELECT next_sequence FROM skewproof.producers WHERE stream = '{table}'", [(0,)])
+        registry.is_down = False
+        topic.await_copied(cluster, table)

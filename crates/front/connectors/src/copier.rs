@@ -285,13 +285,27 @@ impl Copier {
         stop: &Stop,
     ) -> Result<Option<Start>> {
         let progress = self.progress(topic)?;
-        let Some(changes) = Changes::new(&self.stream).filter(|_| self.topic.rereads > 0) else {
+        // Until the earlier readings are closed, they can add changes that a scan would miss.
+        let resume = |it| Stretch::resume((topic.id, it), self.topic.rereads, &progress, 0);
+        let has_begun = |it| resume(it).is_ok_and(|it| !it.closes_readings());
+        let is_due = self.topic.rereads > 0 && self.partitions(topic).all(has_begun);
+        let Some(changes) = Changes::new(&self.stream).filter(|_| is_due) else {
             let scanned = Scanned::default();
             return Ok(Some(Start { progress, scanned }));
         };
         let (mut measured, mut transcoder) = (Instant::now(), lock(&self.transcoder));
         let readers = (&changes, transcoder.as_mut());
-        let scanned = reread::scan(access, topic, &progress, readers, |starts| {
+        let rejections = || {
+            let listed = async {
+                tokio::time::timeout(
+                    PROGRESS_TIMEOUT,
+                    rows::rejections(&self.client, &self.stream),
+                )
+                .await?
+            };
+            self.runtime.block_on(listed).unwrap_or_default()
+        };
+        let scanned = reread::scan(access, topic, &progress, readers, rejections, |starts| {
             if measured.elapsed() > MEASURING_INTERVAL {
                 let ours = starts.iter().filter(|it| self.holds(*it.0));
                 let ours = Saved::from_iter(ours.map(|(at, offset)| (*at, *offset)));
@@ -317,6 +331,10 @@ impl Copier {
         saved: &watch::Sender<Saved>,
         stop: &Stop,
     ) -> Result<Ended> {
+        if gathering.stretches().any(|it| it.closes_readings()) {
+            self.save_gathered(&mut gathering, stop)?;
+            return Ok(Ended::StoppedOrChanged);
+        }
         let mut checked = Instant::now();
         while !stop.comes_within(Duration::ZERO) {
             if self.stream.table.is_some() {
@@ -342,22 +360,27 @@ impl Copier {
                 break;
             }
             checked = Instant::now();
-            let (mut bad, mut good) = (Vec::new(), Vec::new());
-            for stretch in gathering.stretches() {
-                let sorted = stretch.take(&self.stream, &self.rejects)?;
-                bad.push(sorted.bad);
-                good.push(sorted.good);
-            }
-            // A change is skipped if another partition's supersedes it, so both go in one entry.
-            if self.stream.table.as_ref().is_some_and(Table::is_ordered) {
-                good = vec![good.into_iter().flatten().collect()];
-            }
-            if !(self.save(&bad, stop) && self.save(&good, stop)) {
+            if !self.save_gathered(&mut gathering, stop)? {
                 break;
             }
             saved.send_replace(gathering.starts());
         }
         Ok(Ended::StoppedOrChanged)
+    }
+
+    /// Returns false if the copier was stopped first.
+    fn save_gathered(&self, gathering: &mut Gathering, stop: &Stop) -> Result<bool> {
+        let (mut bad, mut good) = (Vec::new(), Vec::new());
+        for stretch in gathering.stretches() {
+            let sorted = stretch.take(&self.stream, &self.rejects)?;
+            bad.push(sorted.bad);
+            good.push(sorted.good);
+        }
+        // A change is skipped if another partition's supersedes it, so both go in one entry.
+        if self.stream.table.as_ref().is_some_and(Table::is_ordered) {
+            good = vec![good.into_iter().flatten().collect()];
+        }
+        Ok(self.save(&bad, stop) && self.save(&good, stop))
     }
 
     /// Whether this is a table whose rows depend on the order in which its topic is copied.

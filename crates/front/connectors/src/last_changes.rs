@@ -38,6 +38,8 @@ pub enum Rereading {
 struct Last {
     offset: u64,
     millis: u64,
+    /// The greatest timestamp of the key's changes in this partition.
+    latest_millis: u64,
     source_millis: Option<u64>,
     rereading: Rereading,
     /// The row that this partition's changes leave.
@@ -46,12 +48,19 @@ struct Last {
     is_row_sure: bool,
 }
 
+impl Last {
+    fn become_that_of(&mut self, message: Fingerprint) {
+        (self.offset, self.millis) = (message.offset, message.millis);
+        self.latest_millis = self.latest_millis.max(message.millis);
+    }
+}
+
 impl LastChanges {
     /// Notes a change that would leave `row`. Each partition's changes must come in their order.
     pub fn note(
         &mut self,
         (key, partition, message): (&Row, i32, Fingerprint),
-        change: &Change,
+        (change, was_bad): (&Change, bool),
         row: Option<Outline>,
         stream: &Stream,
     ) {
@@ -63,6 +72,7 @@ impl LastChanges {
         last.rereading = match fault {
             // It deletes another of the source's rows.
             Some(_) if row.is_none() && last.is_row_sure => return,
+            Some(_) if was_bad && last.is_row_sure => return,
             Some(why) if row.is_some() && last.row.is_some() => Rereading::Reject(why.into()),
             fault => {
                 let stands_alone = nulls.is_empty() && identity.is_none();
@@ -74,14 +84,14 @@ impl LastChanges {
                 }
             }
         };
-        (last.offset, last.millis) = (message.offset, message.millis);
+        last.become_that_of(message);
         last.source_millis = change.source_millis;
     }
 
     /// A bad message counts too, since other options may have let it be applied.
     pub fn note_bad(&mut self, (key, partition, message): (&Row, i32, Fingerprint)) {
         let last = self.last.entry((self.hash(key), partition)).or_default();
-        (last.offset, last.millis) = (message.offset, message.millis);
+        last.become_that_of(message);
         (last.source_millis, last.rereading) = (None, Rereading::Compare);
     }
 
@@ -92,11 +102,13 @@ impl LastChanges {
     ) -> Rereading {
         let hash = self.hash(key);
         let mut lasts = self.last.range((hash, 0)..=(hash, i32::MAX));
+        let own = self.last.get(&(hash, partition));
+        let latest_millis = own.map_or(message.millis, |it| it.latest_millis.max(message.millis));
         let is_no_older =
             |(&(_, other), last): (&(_, i32), &Last)| match last.source_millis.zip(source_millis) {
                 _ if other == partition => last.offset > message.offset,
-                Some((its, own)) => (its, last.millis) >= (own, message.millis),
-                None => last.millis >= message.millis,
+                Some((its, ours)) => (its, last.millis) >= (ours, message.millis),
+                None => last.millis >= message.millis || last.latest_millis >= latest_millis,
             };
         if lasts.clone().any(is_no_older) {
             return Rereading::PassOver;

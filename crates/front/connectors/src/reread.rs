@@ -17,7 +17,7 @@ use crate::history::unpack_last;
 use crate::holes::tombstone_life;
 use crate::readers::{REPORTS_ENDS, Readers};
 use crate::registered::Transcoder;
-use crate::scan::{Scan, Scanned};
+use crate::scan::{Rejections, Scan, Scanned};
 use crate::stretch::first_generation;
 use crate::topics::Access;
 
@@ -107,6 +107,7 @@ pub fn scan(
     topic: &Description,
     saved: &[Progress],
     (changes, mut transcoder): (&Changes, Option<&mut Transcoder>),
+    rejections: impl FnOnce() -> Rejections,
     mut may_go_on: impl FnMut(&BTreeMap<i32, u64>) -> bool,
 ) -> Result<Option<Scanned>> {
     let rereads = u32::from(access.topic.rereads);
@@ -120,7 +121,7 @@ pub fn scan(
     let starts = BTreeMap::from_iter(held.iter().map(|(at, it)| (*at, it.start)));
     let is_compacted = tombstone_life(access) != Duration::MAX;
     let spans = copied_spans(saved, topic.id, 0..rereads);
-    let mut scan = Scan::new(changes, spans, &held, is_compacted);
+    let mut scan = Scan::new(changes, spans, &held, is_compacted, rejections());
     let mut reading = readers.start(&scan.unread().map(|it| (it, starts[&it])).collect())?;
     let mut heard = Instant::now();
     while scan.unread().next().is_some() {

@@ -1,4 +1,4 @@
-//! Reads the rows that a table holds, for a copier to compare its changes with.
+//! Reads the rows and the rejects of a table, for a copier to compare its changes with.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,7 +6,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use skewproof_gateway::Client;
+use skewproof_input::{Producer, TopicNote, TopicPlace};
 use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
+
+use crate::scan::Rejections;
+use crate::stretch::first_generation;
 
 /// Some columns of each key that has a row.
 pub type Rows = BTreeMap<Row, Row>;
@@ -42,6 +46,47 @@ pub async fn look_up(
         (key, values)
     };
     Ok(found.into_iter().flatten().map(split).collect())
+}
+
+/// What a table's rejects list.
+pub async fn rejections(client: &Client, stream: &Stream) -> Result<Rejections> {
+    let (catalog, rejects) = (client.catalog(), stream.topic.as_ref().map(|it| it.rejects));
+    let is_own = |view: &&Arc<View>| view.streams().map(|it| it.id).eq(rejects);
+    let view = catalog
+        .view(&format!("{}_rejected", stream.name))
+        .filter(is_own);
+    let mut selection = Selection::all(view.context("the view of the rejects is gone")?.clone());
+    selection.outputs.truncate(3);
+    selection.columns.truncate(3);
+    selection.limit = Some(1 << 20);
+    let mut counts = BTreeMap::new();
+    for row in client.select(&selection).await? {
+        if let [
+            Value::Int(partition),
+            Value::Int(offset),
+            Value::Timestamp(micros),
+        ] = row[..]
+        {
+            let address = (partition as i32, offset as u64, micros as u64 / 1000);
+            *counts.entry(address).or_default() += 1;
+        }
+    }
+    let (mut reached, progress) = (BTreeMap::new(), client.snapshot().await?.progress().await?);
+    for it in progress.iter().filter(|it| Some(it.stream) == rejects) {
+        if let Producer::TopicNote(_, partition, note) = &it.producer
+            && let TopicNote::Generation(generation) = **note
+        {
+            let last = reached
+                .entry((*partition, generation / first_generation(1)))
+                .or_default();
+            let lasts = it
+                .beyond
+                .iter()
+                .map(|it| TopicPlace::from_number(it.end - 1).offset());
+            *last = lasts.fold(*last, u64::max);
+        }
+    }
+    Ok(Rejections { counts, reached })
 }
 
 fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {

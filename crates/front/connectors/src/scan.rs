@@ -9,9 +9,10 @@
 //!   since which no key has [moved](crate::placement) or changed its form.
 //! - Its partition lost its tail. The floor is then above all that was copied of that tail.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use skewproof_http::decode_objects;
 use skewproof_input::Span;
 
 use crate::agreement::Fingerprint;
@@ -21,10 +22,23 @@ use crate::history::unpack_last;
 use crate::last_changes::LastChanges;
 use crate::placement::Placement;
 use crate::reread::{CopiedSpan, CopiedSpans, Past, pasts_of};
+use crate::stretch::first_generation;
 
 pub const BELOW_THE_FLOOR: &str = "this change and those right after it are not applied again, since the \
     topic may have dropped later changes of their keys; if each key stays in one \
     partition, say key_partition = 'fixed', or else make the table again from a new snapshot";
+
+/// A message's partition, offset and timestamp.
+pub type Address = (i32, u64, u64);
+
+/// What a table's rejects list. Some may be missing.
+#[derive(Clone, Default)]
+pub struct Rejections {
+    /// A reading lists a message at most once.
+    pub counts: BTreeMap<Address, usize>,
+    /// The last offset that each second reading has listed, by partition and reading. It may have saved no more.
+    pub reached: BTreeMap<(i32, u32), u64>,
+}
 
 /// What a scan has found.
 #[derive(Default)]
@@ -32,6 +46,8 @@ pub struct Scanned {
     pub floor_millis: u64,
     /// Empty if the source's own versions order the changes.
     pub last_changes: LastChanges,
+    /// Messages that every reading so far is known to have rejected.
+    pub never_applied: BTreeSet<Address>,
 }
 
 pub struct Scan<'a> {
@@ -48,6 +64,7 @@ pub struct Scan<'a> {
     lost_until: u64,
     has_long_gap: bool,
     last_changes: LastChanges,
+    never_applied: BTreeSet<Address>,
 }
 
 /// A partition that is being scanned.
@@ -67,7 +84,21 @@ impl<'a> Scan<'a> {
         spans: CopiedSpans,
         held: &BTreeMap<i32, Range<u64>>,
         is_compacted: bool,
+        Rejections {
+            mut counts,
+            mut reached,
+        }: Rejections,
     ) -> Self {
+        for ((at, span), copied) in &spans {
+            let last = reached
+                .entry((*at, span.generation / first_generation(1)))
+                .or_default();
+            *last = copied.last.map_or(0, |it| unpack_last(it).0).max(*last);
+        }
+        counts.retain(|&(at, offset, _), count| {
+            let readings = reached.range((at, 0)..=(at, u32::MAX));
+            readings.filter(|it| *it.1 >= offset).count() <= *count
+        });
         let lanes = pasts_of(&spans).into_iter().filter_map(|(at, past)| {
             let lane = Lane {
                 past,
@@ -98,6 +129,7 @@ impl<'a> Scan<'a> {
             lost_until,
             has_long_gap: false,
             last_changes: LastChanges::default(),
+            never_applied: counts.into_keys().collect(),
         }
     }
 
@@ -137,12 +169,27 @@ impl<'a> Scan<'a> {
         if it.offset >= lane.past.end || changes.table().version != stream.lsn_version() {
             return;
         }
+        // A message that is bad again stands in no earlier change's way.
+        let was_bad = self
+            .never_applied
+            .contains(&(partition, it.offset, it.millis));
         match changes.read_after(raw, &mut lane.deletion) {
-            Ok(Some(change)) if let Some(key) = changes.key_of(&change.values) => {
-                let row = changes.outline(&change, raw.key);
-                (self.last_changes).note((&key, partition, it), &change, row, stream);
+            Ok(Some(mut change)) if let Some(key) = changes.key_of(&change.values) => {
+                if let Some(at) = stream.lsn_version() {
+                    change.values[at] = change.values[at].take().and(Some("0".into()));
+                }
+                let decode = || decode_objects(stream, &[change.to_json(stream).as_bytes()]);
+                if !was_bad || decode().is_ok_and(|(_, faults)| faults.is_empty()) {
+                    let row = changes.outline(&change, raw.key);
+                    (self.last_changes).note(
+                        (&key, partition, it),
+                        (&change, was_bad),
+                        row,
+                        stream,
+                    );
+                }
             }
-            Err(_) if let Some(key) = changes.key_of_bad(raw) => {
+            Err(_) if !was_bad && let Some(key) = changes.key_of_bad(raw) => {
                 self.last_changes.note_bad((&key, partition, it));
             }
             _ => {}
@@ -175,6 +222,7 @@ impl<'a> Scan<'a> {
         Scanned {
             floor_millis: (dropped_until.min(fixed_since.max(one_form_since))).max(self.lost_until),
             last_changes: self.last_changes,
+            never_applied: self.never_applied,
         }
     }
 }

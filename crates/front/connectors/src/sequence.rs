@@ -97,6 +97,10 @@ impl Sequence {
             return None;
         }
         if is_old && let Ok(Some((change, _))) = &mut followed {
+            // Some releases did not note a renamed column's former name.
+            if !(self.earlier.scanned.never_applied).contains(&(partition, it.offset, it.millis)) {
+                change.doubts.absent = self.changes.absent_columns(change);
+            }
             match self.judge_again(change, fetched) {
                 Rereading::PassOver => return None,
                 Rereading::Compare => {}

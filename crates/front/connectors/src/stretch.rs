@@ -169,6 +169,11 @@ impl Stretch {
         (saved.iter()).any(|it| it.producer == position && it.next_sequence > self.taken.number())
     }
 
+    /// Whether earlier readings can add records until it has been saved.
+    pub fn closes_readings(&self) -> bool {
+        !self.unclosed.is_empty()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.taken == self.position
             && self.unclosed.is_empty()

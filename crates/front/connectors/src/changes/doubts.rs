@@ -31,6 +31,8 @@ pub struct Doubts {
     pub nulls: Vec<usize>,
     /// Present if its key may have changed, or be made up.
     pub identity: Option<Identity>,
+    /// If it has been applied before, the columns that it has no field for now.
+    pub absent: Vec<usize>,
 }
 
 /// A change is sound only if it finds a row, and that row is the source's that the message's key names.
@@ -38,20 +40,20 @@ pub struct Doubts {
 pub struct Identity {
     /// Those columns of the message's key that the table has, with their values.
     pub source_key: Vec<(usize, Value)>,
-    /// False if it is also sound when it finds no row.
+    /// False if it is also sound when it finds no row, or NULL in those columns.
     pub needs_row: bool,
     pub otherwise: &'static str,
 }
 
 impl Doubts {
     pub fn any(&self) -> bool {
-        self.version || !self.nulls.is_empty() || self.identity.is_some()
+        self.version || !self.nulls.is_empty() || self.identity.is_some() || !self.absent.is_empty()
     }
 
     /// The columns that [`Self::confirmed_by`] needs.
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         let source_key = self.identity.iter().flat_map(|it| &it.source_key);
-        self.nulls.iter().copied().chain(source_key.map(|it| it.0))
+        (self.nulls.iter().chain(&self.absent).copied()).chain(source_key.map(|it| it.0))
     }
 
     /// Why the change must be rejected, if it would replace `row`, which has the sorted `columns`.
@@ -62,15 +64,26 @@ impl Doubts {
         stream: &Stream,
     ) -> Option<String> {
         let held = |at: &usize| row?.get(columns.binary_search(at).ok()?);
+        let has_value = |at: &usize| held(at).is_some_and(|it| *it != Value::Null);
         if let Some(Identity {
             source_key,
             needs_row,
             otherwise,
         }) = &self.identity
             && (*needs_row || row.is_some())
-            && (row.is_none() || source_key.iter().any(|(at, it)| held(at) != Some(it)))
+            && (row.is_none()
+                || source_key
+                    .iter()
+                    .any(|(at, it)| held(at) != Some(it) && (*needs_row || has_value(at))))
         {
             return Some((*otherwise).into());
+        }
+        if let Some(at) = self.absent.iter().find(|at| has_value(at)) {
+            return Some(format!(
+                "column \"{}\": the row has a value that this change has no field for, so it is not \
+                 applied again; if it should be, write it again",
+                stream.columns[*at].name
+            ));
         }
         let lost = (self.nulls.iter()).find(|at| held(at).is_some_and(has_elements))?;
         Some(unclear_null(&stream.columns[*lost].name))

@@ -121,7 +121,11 @@ impl<'a> Event<'a> {
         format: Option<ChangeFormat>,
     ) -> Result<Self, String> {
         let json = |name: &str| {
-            let folded = || Some(row.iter().find(|it| it.0.eq_ignore_ascii_case(name))?.1);
+            let is_mark = |it: &str| {
+                it.eq_ignore_ascii_case(name)
+                    && table.columns.iter().all(|column| column.name != it)
+            };
+            let folded = || Some(row.iter().find(|it| is_mark(it.0))?.1);
             row.get(name).or_else(folded).map_or("", |it| it.get())
         };
         let is_marked = [FLATTENED_DELETION, FLATTENED_OP].map(|it| json(it).starts_with('"'));

@@ -18,6 +18,8 @@ use crate::registered::KEY_ENVELOPE;
 const IGNORED_KEY: &str = "expected the table's key in the value, since message_key is 'other'";
 const UNCLEAR_QUOTES: &str = "the key may be a JSON string, or a text in quotes; say message_key = \
     'json' or message_key = 'text'";
+const LONG_OR_JSON: &str = "the key may be a number in eight bytes, or JSON after a registry's prefix; \
+    if it is JSON, say message_key = 'json'";
 const OTHER_ROW: &str = "the message's key names another row than its value, so a tombstone would miss \
     this one; write the row's key there or, if the topic has no tombstones, say message_key = 'other'";
 const CHANGED_KEY: &str = "the update changes this table's key but not the message's, so it would \
@@ -54,6 +56,11 @@ impl Changes {
                 && [*a, *b, *c, *d] != [0; 4]
                 && self.topic().encoding == TopicEncoding::Json
             {
+                let may_be_long = key.len() == size_of::<i64>()
+                    && (self.table().key.iter()).any(|at| self.table().columns[*at].ty.is_number());
+                if may_be_long && self.topic().spelling.message_key != Some(MessageKey::Json) {
+                    return Err(LONG_OR_JSON.into());
+                }
                 return Ok((Key::Json(json), None));
             }
             let bare = str::from_utf8(key).map_err(|_| "expected a key that is JSON or a text")?;

@@ -36,7 +36,7 @@ impl Changes {
     /// The row that a change leaves, if its message has this key. `None` for a deletion.
     pub fn outline(&self, change: &Change, key: Option<&[u8]>) -> Option<Outline> {
         let table = self.table();
-        if change.values[table.deleted_column()].as_deref() == Some("true") {
+        if self.is_deletion(change) {
             return None;
         }
         let named = key.map(|it| self.columns_in_key(it)).unwrap_or_default();
@@ -53,6 +53,16 @@ impl Changes {
             Some((at, typed(column, json)?))
         });
         Some(Outline(noted.collect()))
+    }
+
+    /// The columns that a put has no field for.
+    pub fn absent_columns(&self, change: &Change) -> Vec<usize> {
+        let is_absent = |at: &usize| change.values[*at].is_none() && !self.is_deletion(change);
+        (0..self.table().columns.len()).filter(is_absent).collect()
+    }
+
+    fn is_deletion(&self, change: &Change) -> bool {
+        change.values[self.table().deleted_column()].as_deref() == Some("true")
     }
 
     /// The key that a bad message would have had under any options.

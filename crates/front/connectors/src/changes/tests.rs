@@ -200,3 +200,30 @@ fn a_streams_paths_into_an_event_are_read_by_its_schema() {
         );
     }
 }
+
+#[test]
+fn a_key_of_eight_bytes_is_json_only_if_the_table_says_so() {
+    let key = Some("\0\0\0\0\u{1}123");
+    assert!(read(PLAIN, key, None).contains("say message_key = 'json'"));
+    assert_eq!(
+        read(PLAIN, key, Some(r#"{"id": 20001331, "name": "a"}"#)),
+        "20001331|a|"
+    );
+    assert_eq!(
+        read(
+            &PLAIN.replace("'t'", "'t', message_key = 'json'"),
+            key,
+            None
+        ),
+        "123||t"
+    );
+}
+
+#[test]
+fn a_field_that_has_a_columns_very_name_is_no_mark() {
+    let table = "(id INT PRIMARY KEY, \"_Deleted\" BOOLEAN) WITH (kafka_topic = 't')";
+    assert_eq!(
+        read(table, None, Some(r#"{"id": 1, "_Deleted": true}"#)),
+        "1|t|"
+    );
+}

@@ -54,6 +54,9 @@ struct World {
     sequence: Sequence,
     rows: BTreeMap<Row, Row>,
     rejects: Vec<String>,
+    rejections: Rejections,
+    /// The time of the last change that has been applied to each key.
+    applied: BTreeMap<Row, u64>,
 }
 
 fn stream(options: &str) -> Arc<Stream> {
@@ -87,6 +90,8 @@ impl World {
             stream,
             rows: BTreeMap::new(),
             rejects: Vec::new(),
+            rejections: Rejections::default(),
+            applied: BTreeMap::new(),
         }
     }
 
@@ -106,7 +111,8 @@ impl World {
         };
         let copied = self.spans.entry((partition, span)).or_default();
         copied.first.get_or_insert(offset);
-        (copied.last, copied.latest_millis) = (Some(pack_last(message)), millis);
+        (copied.last, copied.latest_millis) =
+            (Some(pack_last(message)), copied.latest_millis.max(millis));
         let [key, value] = [key, value].map(|it| it.map(String::from));
         self.messages.push(Written {
             partition,
@@ -131,13 +137,20 @@ impl World {
             checks.judge(rows, &self.stream);
         }
         let (batch, faults) = decode_objects(&self.stream, &[message.bytes()]).unwrap();
+        let Fingerprint { offset, millis, .. } = fetched.fingerprint;
         if let Some(fault) = faults.get(&0) {
+            *self
+                .rejections
+                .counts
+                .entry((fetched.partition, offset, millis))
+                .or_default() += 1;
             self.rejects
                 .push(message.as_reject(0, fault)[3].to_string());
             return None;
         }
         let row = Row::from_iter(batch.columns().iter().map(|it| Value::from_array(it, 0)));
         let key = row[..1].to_vec();
+        self.applied.insert(key.clone(), millis);
         match row.last() {
             Some(Value::Boolean(true)) => self.rows.remove(&key),
             _ => self.rows.insert(key.clone(), row),
@@ -149,10 +162,20 @@ impl World {
     fn alter(&mut self, options: &str) -> Vec<(Row, u64)> {
         (self.stream, self.rejects) = (stream(options), Vec::new());
         let changes = Changes::new(&self.stream).unwrap();
-        let mut scan = Scan::new(&changes, self.spans.clone(), &self.held, self.is_compacted);
+        let mut scan = Scan::new(
+            &changes,
+            self.spans.clone(),
+            &self.held,
+            self.is_compacted,
+            self.rejections.clone(),
+        );
         self.messages.iter().for_each(|it| scan.note(&it.fetched()));
         scan.take_finished(|_| true);
         self.sequence = sequence(&self.stream, scan.finish(), &self.spans);
+        let reading = 1 + self.rejections.reached.len() as u32;
+        let lasts = (self.held.iter())
+            .filter_map(|(at, it)| Some(((*at, reading), it.end.checked_sub(1)?)));
+        self.rejections.reached.extend(lasts);
         let all = 0..self.messages.len();
         Vec::from_iter(
             all.filter_map(|at| Some((self.copy(at)?, self.messages[at].message.millis))),
@@ -181,8 +204,8 @@ impl World {
 }
 
 #[test]
-fn a_null_is_judged_by_the_change_before_it_which_is_not_applied() {
-    for (before, applied) in [("{}", vec![2]), ("[1]", vec![])] {
+fn a_null_is_judged_by_the_change_before_it() {
+    for (before, applied) in [("{}", vec![2]), ("[1]", vec![1])] {
         let mut world = World::new("");
         world.write(
             0,
@@ -195,7 +218,7 @@ fn a_null_is_judged_by_the_change_before_it_which_is_not_applied() {
             .rejects
             .iter()
             .any(|it| it.contains("nulls = 'exact'"));
-        assert_eq!(says_why, applied.is_empty());
+        assert_eq!(says_why, applied == [1]);
     }
 }
 
@@ -243,12 +266,51 @@ fn a_topic_that_was_once_compacted_is_known_by_a_long_gap() {
     assert_eq!(world.times_applied_by(WITH_EPOCH), [6]);
 }
 
+#[test]
+fn a_change_that_has_always_been_bad_hides_no_earlier_one() {
+    for bad in [
+        r#"{"zone": "__debezium_unavailable_value"}"#,
+        r#"{"n": 1.5}"#,
+    ] {
+        let mut world = World::new("");
+        world.write(0, Some("1"), Some(r#"{"at": 1}"#));
+        world.write(0, Some("1"), Some(bad));
+        assert_eq!(world.times_applied_by(WITH_EPOCH), [1]);
+    }
+}
+
+#[test]
+fn a_timestamp_that_falls_after_a_move_brings_no_older_row_back() {
+    let mut world = World::new("");
+    for (partition, clock) in [(0, 10), (1, 20), (1, 5)] {
+        world.clock = clock;
+        world.write(partition, Some("1"), Some("{}"));
+    }
+    assert_eq!(world.alter(WITH_EPOCH), []);
+}
+
+#[test]
+fn a_value_stays_if_its_field_has_a_name_that_the_column_has_forgotten() {
+    let mut world = World::new(", fields = 'n = former'");
+    world.write(0, Some("1"), Some(r#"{"id": 1, "former": 7}"#));
+    assert_eq!(world.alter(WITH_EPOCH), []);
+    assert!(world.rejects[0].contains("no field for"));
+}
+
+#[test]
+fn a_deletion_under_a_wider_key_finds_a_row_that_lacks_the_rest_of_it() {
+    let (mut world, key) = (World::new(""), Some(r#"{"id": 1, "zone": "east"}"#));
+    world.write(0, key, Some(r#"{"n": 1}"#));
+    world.write(0, key, None);
+    assert_eq!((world.rows.len(), world.rejects.len()), (0, 0));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), ..Default::default() })]
 
     /// A topic either keeps everything, drops old messages, or loses tails.
     #[test]
-    fn only_the_newest_change_of_each_key_is_applied_again(
+    fn no_older_change_replaces_a_newer_one(
         fate in 0..3,
         steps in prop::collection::vec((0..16, 0..6i32, 0..12usize), 1..80),
     ) {
@@ -258,9 +320,10 @@ proptest! {
             let Range { start, end } = world.held[&partition];
             match (step, fate) {
                 (0, _) => {
+                    let before = world.applied.clone();
                     let applied = world.alter([WITH_EPOCH, ""][shape % 2]);
                     for (key, millis) in &applied {
-                        prop_assert_eq!(newest[key], *millis);
+                        prop_assert!(before.get(key) <= Some(millis));
                     }
                     if fate == 0 && shape % 2 == 0 && !has_arrays {
                         prop_assert_eq!(&BTreeMap::from_iter(applied), &newest);
