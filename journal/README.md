@@ -253,6 +253,7 @@ These twelve explain most of the design. Read them in this order.
 - [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
 - [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
+- [A user's view could have everybody's input refused](bug-users-holding-input.md)
 - [A node that reaches only some of its peers stalls the cluster](bug-partial-links.md)
 - [A broker that took connections and never answered stalled the cluster, which said that it was ready](bug-silent-broker.md)
 - [Good messages that were large once decoded stopped a stream for good](bug-swollen-messages.md)
@@ -394,6 +395,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: checkpoints, recovery and trimming
 
+- [Constant rows needed trimmed input, and a shorter retention freed nothing](bug-needless-retention.md)
 - [Trimmed records that nothing accounted for were left out of new views](bug-unaccounted-records.md)
 - [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)

@@ -35,6 +35,7 @@ Entries of 22415ca5 are applied as before (`Rules::holds_in_doubt`).
 ## The test
 
 `crates/cluster/control/src/holding_tests.rs` draws suspensions, retentions, heirs and shared views around checkpoints, and checks after each step that every view could be rebuilt. It also forces single cases.
+The same draws lose views under the earlier rules. `tests/recovery/test_clock_jumps.py` shares views while the clocks are ahead.
 
 ## The cost
 

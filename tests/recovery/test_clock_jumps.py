@@ -225,3 +225,36 @@ def test_past_the_budget_input_is_trimmed_and_a_view_that_lacks_records_says_so(
     rig.trim()
     rig.restart(0)
     cluster.await_rows("SELECT * FROM replayed", [(4,)])
+
+
+def share_while_ahead(rig, earlier):
+    """Eight views count a trimmed record. All but the `earlier` ones are made while it seems to have expired."""
+    cluster = rig.cluster
+    cluster.sql("CREATE STREAM s (at TIMESTAMPTZ, team INT, expires BIGINT) WITH (retention = '1 second')")
+    view = "CREATE MATERIALIZED VIEW team{0} AS SELECT count(*) FROM s WHERE team = {0} AND to_timestamp(expires) > now()"
+    for team in range(earlier):
+        cluster.sql(view.format(team))
+    rig.send("s", team=0, expires=int(time.time()) + DAY)
+    rig.trim()
+    eventually(lambda: rig.send("s") or rig.is_trimmed("s"))
+    rig.restart(YEAR)
+    for team in range(earlier, 8):
+        cluster.sql(view.format(team))
+    assert cluster.sql("SELECT count(shared_view) FROM skewproof.views WHERE view = 'team7'") == [(1,)]
+    rig.trim()
+    rig.restart(0)
+    cluster.await_rows("SELECT reason LIKE '%clocks were ahead%' FROM skewproof.views WHERE view = 'team7'", [(True,)])
+
+
+def test_a_view_that_was_shared_while_the_clocks_were_ahead_gets_its_records_back(rig):
+    share_while_ahead(rig, earlier=7)
+    rig.cluster.await_rows("SELECT * FROM team0", [(1,)])
+    rig.trim()
+    rig.cluster.await_rows("SELECT * FROM team0", [(1,)])
+
+
+def test_one_view_can_accept_the_gap_of_a_shared_view_for_itself(rig):
+    share_while_ahead(rig, earlier=0)
+    rig.cluster.sql("ALTER MATERIALIZED VIEW team7 RESUME")
+    rig.cluster.await_rows("SELECT * FROM team7", [(0,)])
+    rig.cluster.await_rows("SELECT reason LIKE '%clocks were ahead%' FROM skewproof.views WHERE view = 'team0'", [(True,)])

@@ -70,3 +70,14 @@ def test_one_gateways_fast_clock_gives_up_no_record_from_the_future(tmp_path, cl
         cluster.produce("s", "p", 1, ndjson([{"k": 2, "at": "2001-01-01T00:00:00Z"}]), gateway=1)
         trim_the_log(cluster)
         assert create(cluster, "recent") == [(1, 1)]
+
+
+@pytest.mark.parametrize("constants", ["(VALUES (1), (2)) c (k)", "generate_series(1, 2) c (k)"])
+def test_constant_rows_beside_a_range_need_no_trimmed_record(cluster, constants):
+    cluster.sql(f"CREATE STREAM s (k INT, at TIMESTAMPTZ) {TRIMMED}")
+    patiently(lambda: cluster.sql("INSERT INTO s VALUES (1, '2001-01-01'), (2, '2100-01-01')"))
+    trim_the_log(cluster)
+    joined = f"{constants} LEFT JOIN s ON s.k = c.k AND at > now() - INTERVAL '0.5 seconds'"
+    cluster.sql(f"CREATE MATERIALIZED VIEW v AS SELECT c.k, count(s.k) FROM {joined} GROUP BY 1")
+    assert cluster.sql("SELECT * FROM v ORDER BY k") == [(1, 0), (2, 1)]
+    cluster.sql("DROP MATERIALIZED VIEW v")

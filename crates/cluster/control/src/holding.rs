@@ -14,7 +14,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{History, View};
+use skewproof_query::{History, Input, View};
 
 use crate::lifecycle::Event;
 use crate::retention::Needs;
@@ -70,15 +70,24 @@ impl ControlState {
         let newest = self.checkpoints.newest(Subject::Partitions);
         let is_outlasting = newest.is_some_and(|it| it.outlasting.contains(&view.view.id));
         // A retention that has been made longer brings nothing back, but a view may have inherited more.
-        let keeps_too_little = view.view.logged_streams().any(|it| {
-            (it.past.kept_since_micros.zip(it.retention_micros)).is_some_and(
-                |(since, retention)| self.time_micros().saturating_sub(since) < retention,
-            )
-        });
-        (is_outlasting
-            || (keeps_too_little && self.rules.holds_in_doubt)
-            || view.view.could_hold_input()
-            || self.retention.may_have_lost(&view.view))
+        let keeps_too_little = |input: Input<'_>| {
+            let kept = |since| self.time_micros().saturating_sub(since);
+            (input.stream.past.kept_since_micros)
+                .is_some_and(|it| view.view.outlasts(input, kept(it)))
+        };
+        let reaches_too_far = match self.rules.holds_in_doubt {
+            true => {
+                view.view.could_hold_input() || view.view.effective_inputs().any(keeps_too_little)
+            }
+            false => {
+                !view.is_table()
+                    && view
+                        .view
+                        .inputs()
+                        .any(|it| view.view.outlasts_retention(it))
+            }
+        };
+        (is_outlasting || reaches_too_far || self.retention.may_have_lost(&view.view))
             && !view.has_let_go
             && view.lifecycle.failure().is_none()
     }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, CatalogChange, Defined, History, SqlError};
+use skewproof_query::{Catalog, CatalogChange, Defined, SqlError};
 
 use crate::ViewId;
 
@@ -109,18 +109,6 @@ impl Owners {
         let mut touched = changed.iter().copied().chain(created);
         if touched.any(|view| new.options(view).is_critical()) {
             return Err(denied("only an administrator may have a view be critical"));
-        }
-        let is_complete = |catalog: &Catalog, id| catalog.options(id).history == History::Complete;
-        let holding = new.views().chain(new.pending_views()).find(|view| {
-            let asks = is_new(view.id) || changed.contains(&view.id) && !is_complete(old, view.id);
-            asks && is_complete(new, view.id) && view.could_hold_input()
-        });
-        if let Some(view) = holding {
-            return Err(denied(format_args!(
-                "view \"{}\" needs records for longer than their retention, so it could have input \
-                 refused, which only an administrator may allow: say WITH (history = 'retained')",
-                view.name
-            )));
         }
         let owned = |catalog: &Catalog| {
             let added = catalog

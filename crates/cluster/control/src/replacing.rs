@@ -155,7 +155,7 @@ impl ControlState {
 
 /// The streams whose records `view` needs for longer than the log keeps them, each with its retention.
 fn outlived_inputs(view: &View) -> impl Iterator<Item = (&Stream, i64)> {
-    view.inputs().filter_map(|input| {
+    view.effective_inputs().filter_map(|input| {
         let retention = input.stream.retention_micros?;
         let mut ranges = view.ranges_of(input.alias);
         let is_covered = ranges.any(|range| range.step.saturating_sub(range.shift) <= retention);

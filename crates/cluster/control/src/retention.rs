@@ -285,9 +285,9 @@ impl Retention {
         let bytes = |blobs: &[Blob]| blobs.iter().map(Blob::bytes).fold(0, u64::saturating_add);
         let most = bytes(&checkpoint.partitions).saturating_add(rules.max_extra_bytes);
         self.trim_points.retain(|it| bytes(&it.partitions) <= most);
-        let is_apart = |last: &Arc<TrimPoint>| {
-            last.age(time_micros) >= shortest / rules.trim_points_per_retention
-        };
+        let gap = (shortest / rules.trim_points_per_retention)
+            .min(rules.recent_gap_micros.unwrap_or(i64::MAX));
+        let is_apart = |last: &Arc<TrimPoint>| last.age(time_micros) >= gap;
         if self.trim_points.last().is_none_or(is_apart) {
             self.trim_points.push(Arc::new(TrimPoint {
                 version: checkpoint.version,
@@ -298,7 +298,13 @@ impl Retention {
             }));
         }
         if self.trim_points.len() > rules.max_trim_points {
-            let gaps = (self.trim_points.windows(3)).map(|it| it[0].age(it[2].time_micros));
+            // Recent points stay closer together, since a retention may be shortened to any of their ages.
+            let recent = self.trim_points[0].age(time_micros) / 4;
+            let gaps = self.trim_points.windows(3).map(|it| {
+                let scale = (rules.recent_gap_micros)
+                    .map_or(1, |gap| it[2].age(time_micros).min(recent).max(gap));
+                (i128::from(it[0].age(it[2].time_micros)) << 32) / i128::from(scale.max(1))
+            });
             let (_, closest) = gaps.zip(1..).min().expect("there are over three points");
             self.trim_points.remove(closest);
         }
@@ -619,6 +625,23 @@ mod tests {
             assert!(new.all(|start| state.retention.origin_version() <= *start));
         }
         state.retention.origin_version()
+    }
+
+    #[test]
+    fn a_retention_that_is_shortened_to_any_length_finds_a_trim_point_of_about_that_age() {
+        let (mut catalog, mut retention) = (Catalog::default(), Retention::default());
+        (catalog.apply("CREATE STREAM s (a INT) WITH (retention = '1 day')")).unwrap();
+        let day = 86_400 * SECOND;
+        for time in (0..=day).step_by(10_000_000) {
+            retention.note(&Checkpoint::default(), &catalog, &Rules::current(), time);
+        }
+        for pair in retention.trim_points.windows(2) {
+            let (gap, age) = (pair[0].age(pair[1].time_micros), pair[1].age(day));
+            assert!(
+                gap <= (age * 2 / 3).clamp(10 * SECOND, day / 7),
+                "{gap} at {age}"
+            );
+        }
     }
 
     #[test]

@@ -26,6 +26,8 @@ pub struct Rules {
     pub max_skipped: u64,
     /// The log is trimmed about this many times in one length of the shortest retention.
     pub trim_points_per_retention: i64,
+    /// The newest trim points are this close, however long the retentions are.
+    pub recent_gap_micros: Option<i64>,
     /// Beyond this many trim points, the one that is closest to its neighbours is dropped.
     pub max_trim_points: usize,
     /// A trim point gives way to a later checkpoint whose partition states are smaller by this much. It held
@@ -55,6 +57,7 @@ impl Rules {
     pub fn current() -> Self {
         Self {
             holds_in_doubt: true,
+            recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
     }
@@ -69,6 +72,7 @@ impl Default for Rules {
             max_dependent_lag: 1024,
             max_skipped: 40,
             trim_points_per_retention: 8,
+            recent_gap_micros: None,
             max_trim_points: 32,
             max_extra_bytes: 2 << 20,
             points_of_grace: 4,

@@ -393,6 +393,47 @@ mod tests {
     }
 
     #[test]
+    fn a_step_that_began_at_the_same_version_adds_nothing_to_a_checkpoints_counts() {
+        use skewproof_control::{Format, Role, Saved};
+        let blob: Blob = Format(0).decode(&[0; 8]).unwrap();
+        let saved = [CheckpointPart::Partition(0), CheckpointPart::Archive(0)].map(|part| Saved {
+            records: vec![(1, 4)],
+            ..Saved::new(0, part, Ok((blob.into(), 0)))
+        });
+        let mut liveness = Liveness::default();
+        liveness.hear(skewproof_net::Heartbeat {
+            node: Node {
+                name: "router".into(),
+                incarnation: 1,
+                role: Role::Router,
+                address: "router".into(),
+            },
+            beat: 0,
+            usage: Default::default(),
+            report: skewproof_net::NodeReport {
+                saved: saved.into(),
+                ..Default::default()
+            },
+        });
+        let cut = Cut {
+            positions: vec![Default::default()],
+            checkpoint_attempt: Some(CheckpointAttempt {
+                bases: Arc::new(Bases::new(std::iter::empty(), &BTreeMap::new())),
+                spread_ms: 0,
+            }),
+            ..Cut::default()
+        };
+        let mut state = ControlState::default();
+        state.checkpoint_attempt = Some((Arc::new(cut), Arc::default()));
+        let Some(CheckpointChange::Complete { checkpoint, .. }) =
+            conclude(&state, &liveness, false)
+        else {
+            panic!("every part has been saved");
+        };
+        assert_eq!(checkpoint.records, [(1, 4)].into());
+    }
+
+    #[test]
     fn a_heavy_feed_is_balanced_just_after_a_checkpoint_or_when_none_comes() {
         let (at, mut schedule) = (Duration::from_secs, CheckpointSchedule::default());
         schedule.note(None, Some(1), at(100));

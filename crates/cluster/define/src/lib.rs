@@ -5,6 +5,7 @@
 
 mod difference;
 mod heirs;
+mod holders;
 mod kept;
 mod sharing;
 mod trial;
@@ -53,6 +54,7 @@ pub fn try_as(
     }
     let kept_owners = difference::replaced_plain_views(catalog, &next)
         .filter_map(|(old, new)| Some((new, Some(owners.of(old)?.clone()))));
+    let before = (catalog, owners);
     let mut owners = owners.edits(author.owner, (catalog, &next), &change);
     owners.extend(kept_owners.filter(|_| author.owner.is_none()));
     if let Some((name, views)) = &defined.given {
@@ -75,6 +77,9 @@ pub fn try_as(
                 .map(|it| (it, owner.clone())),
         );
     }
+    let mut next_owners = before.1.clone();
+    next_owners.edit(owners.clone());
+    holders::check(author.owner.is_some(), before, (&next, &next_owners))?;
     defined.new_ids = Vec::from_iter(catalog.last_id + 1..=next.last_id);
     let definition = Definition {
         sql: sql.into(),

@@ -283,3 +283,12 @@ async fn a_segment_that_outlives_the_others_of_its_move_shows_that_they_are_gone
     world.trim_after(96).await;
     assert_eq!(world.check("after the first has expired").await, 3);
 }
+
+#[tokio::test]
+async fn trimmed_records_whose_time_is_null_are_in_no_range() {
+    let mut world = World::new(Marks::Complete);
+    world.retain(Some(2));
+    world.send("").await;
+    world.trim_after(5).await;
+    assert_eq!(world.offered("unfilled > now()").await, Some(Vec::new()));
+}
