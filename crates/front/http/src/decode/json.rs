@@ -11,7 +11,7 @@ use skewproof_query::{TopicEncoding, Type};
 
 use super::Target;
 use super::format::{Unknown, not_utf8};
-use super::names::Names;
+use super::names::{Name, Names};
 use super::table::BatchBuilder;
 use crate::Rejection;
 
@@ -65,6 +65,8 @@ struct Reader<'a> {
     table: BatchBuilder<'a>,
     /// Carries our own reason past serde, whose errors are only text.
     rejection: Option<Rejection>,
+    /// While [dots in names](Self::follow_dots) are followed, the columns that the record had set before.
+    given: Vec<bool>,
 }
 
 impl<'a> Reader<'a> {
@@ -73,6 +75,7 @@ impl<'a> Reader<'a> {
             target,
             table: BatchBuilder::new(target.stream),
             rejection: None,
+            given: Vec::new(),
         }
     }
 
@@ -114,34 +117,66 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a field of the record, or of an object in it that has the names `inner`. Moves `guess` past it.
+    /// Returns its name if the caller must still [follow its dots](Self::follow_dots).
     fn field(
         &mut self,
         inner: Option<&'a Names>,
         guess: &mut usize,
         name: &str,
         json: &str,
-    ) -> Result<(), Rejection> {
+    ) -> Result<Option<&'a Name>, Rejection> {
         let Some((at, found)) = inner.unwrap_or(self.target.names).find(name, *guess) else {
             return match inner {
-                Some(_) => Ok(()),
-                None => self.target.pass_over(name),
+                Some(_) => Ok(None),
+                None => self.target.pass_over(name).map(|()| None),
             };
         };
         *guess = at + 1;
         for &column in &found.columns {
-            self.set(column, json)?;
+            if self.given.get(column) != Some(&true) {
+                self.set(column, json)?;
+            }
         }
+        match inner {
+            _ if found.inner.all().is_empty() => Ok(None),
+            None if !found.is_declared => Ok(Some(found)),
+            _ => self.enter(found, json).map(|()| None),
+        }
+    }
+
+    /// Reads the fields inside the field `name`.
+    fn enter(&mut self, name: &'a Name, json: &str) -> Result<(), Rejection> {
         match json.as_bytes().first() {
-            _ if found.inner.all().is_empty() => Ok(()),
             Some(b'{') => self.parse(json, "object", |reader, json| {
-                json.deserialize_map(Object(reader, Some(&found.inner)))
+                json.deserialize_map(Object(reader, Some(&name.inner)))
             }),
             Some(b'n') => Ok(()),
-            _ if !found.columns.is_empty() => Ok(()),
+            _ if !name.columns.is_empty() => Ok(()),
+            _ if self.is_unrelated(name, json) => self.target.pass_over(&name.text),
             _ => Err(
-                Rejection::invalid(format!("expected an object, found {json:.80}")).in_column(name),
+                Rejection::invalid(format!("expected an object, found {json:.80}"))
+                    .in_column(&name.text),
             ),
         }
+    }
+
+    /// Whether a field that is no object merely has the first part of some columns' names. A list, or a text
+    /// that holds JSON, may have their values.
+    fn is_unrelated(&self, name: &Name, json: &str) -> bool {
+        let may_hold_fields = json.trim_start_matches(['"', '[', ' ']).starts_with('{');
+        !self.given.is_empty() && (!may_hold_fields || name.inner.fill_only(&|at| self.given[at]))
+    }
+
+    /// Takes the dots in columns' names for paths into `fields`, where no field had the whole name.
+    fn follow_dots(&mut self, fields: Vec<(&'a Name, &str)>) -> Result<(), Rejection> {
+        if !fields.is_empty() {
+            self.given.extend(self.table.filled());
+            for (name, json) in fields {
+                self.enter(name, json)?;
+            }
+            self.given.clear();
+        }
+        Ok(())
     }
 
     /// Whether a string stands for bytes of Avro or Protobuf. Only those start with a needless escape.
@@ -216,11 +251,15 @@ impl<'de> Visitor<'de> for Object<'_, '_> {
 
     fn visit_map<A: MapAccess<'de>>(self, mut map: A) -> Result<(), A::Error> {
         let (Self(reader, inner), mut guess) = (self, 0);
+        let mut dotted = Vec::new();
         while let Some((Text(name), value)) = map.next_entry::<Text, &RawValue>()? {
             let read = reader.field(inner, &mut guess, &name, value.get());
-            read.map_err(|it| reader.reject(it))?;
+            dotted.extend(
+                read.map_err(|it| reader.reject(it))?
+                    .map(|it| (it, value.get())),
+            );
         }
-        Ok(())
+        reader.follow_dots(dotted).map_err(|it| reader.reject(it))
     }
 }
 

@@ -12,6 +12,8 @@ pub struct Name {
     pub columns: Vec<usize>,
     /// The names that matter inside it.
     pub inner: Names,
+    /// Whether a path that the option `fields` gives leads into it. Other paths are only dots in columns' names.
+    pub is_declared: bool,
 }
 
 impl Names {
@@ -26,6 +28,8 @@ impl Names {
             {
                 let inner = (outer.iter()).fold(&mut names, |it, name| &mut it.entry(name).inner);
                 inner.entry(last).columns.push(at);
+                names.entry(outer[0]).is_declared |=
+                    stream.mapping.paths.contains_key(&column.name);
             }
             names.entry(&path.join(".")).columns.push(at);
         }
@@ -56,6 +60,7 @@ impl Names {
                 text: text.into(),
                 columns: Vec::new(),
                 inner: Self::default(),
+                is_declared: false,
             });
             self.0.len() - 1
         });
@@ -68,6 +73,11 @@ impl Names {
 
     pub fn all(&self) -> &[Name] {
         &self.0
+    }
+
+    /// Whether `test` holds of every column that these names fill, at any depth.
+    pub fn fill_only(&self, test: &impl Fn(usize) -> bool) -> bool {
+        (self.0.iter()).all(|it| it.columns.iter().all(|at| test(*at)) && it.inner.fill_only(test))
     }
 
     /// The most columns that one part of a record fills.

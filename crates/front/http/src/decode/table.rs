@@ -55,6 +55,11 @@ impl<'a> BatchBuilder<'a> {
         !self.filled.contains(&true)
     }
 
+    /// Which columns the current record has set.
+    pub fn filled(&self) -> &[bool] {
+        &self.filled
+    }
+
     /// Sets a column of the current record. `None` is NULL.
     pub fn set(&mut self, index: usize, text: Option<&str>) -> Result<(), Rejection> {
         let column = &self.stream.columns[index];
