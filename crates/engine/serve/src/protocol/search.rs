@@ -25,7 +25,8 @@ pub(crate) struct Found {
     pub copies: Count,
     /// Empty if the order of rows does not matter.
     pub rank: Rank,
-    /// The error of a value that has overflowed, and that the filter, the order or an output needs.
+    /// The error of a value that has overflowed, and that the filter, the order or an output needs,
+    /// or else the error of the group's HAVING or of one of its columns.
     /// The row then has the earliest rank that it could have, and fails the read only if that is
     /// before the end of the limit.
     pub overflow: Option<Box<SqlError>>,
@@ -130,8 +131,10 @@ impl Search {
                 overflow: None,
             }));
         }
-        let Some(row) = group.finish(view, key, self.on_error)? else {
-            return Ok(None);
+        let row = match group.finish(view, key, self.on_error) {
+            Ok(Some(row)) => row,
+            Ok(None) => return Ok(None),
+            Err(error) => return self.failing_row(view, key, group, error).map(Some),
         };
         let reader = RowReader::new(&row);
         if !reader.passes(&self.filter)? {
@@ -166,6 +169,31 @@ impl Search {
             rank,
             overflow,
         }))
+    }
+
+    /// Stands for a group that fails, if its rank is known. Cells pass over a group that ranks too low
+    /// without computing its row, so it must not matter whether they have.
+    fn failing_row(
+        &self,
+        view: &View,
+        key: &[Value],
+        group: &Group,
+        error: SqlError,
+    ) -> Result<Found, SqlError> {
+        let mut rank = self.rank_part(view, key, group);
+        let is_ranked = self.has_limit && rank.first().is_some_and(|it| *it != Place::Best);
+        let Some(order) = self.order.as_ref().filter(|_| is_ranked) else {
+            return Err(error);
+        };
+        rank.resize(order.len(), Place::Best);
+        rank.extend(key.iter().map(|value| Direction::TIES.place(value.clone())));
+        let width = self.outputs.as_ref().map_or(view.columns.len(), Vec::len);
+        Ok(Found {
+            values: vec![Value::Null; width],
+            copies: 1,
+            rank,
+            overflow: Some(Box::new(error)),
+        })
     }
 
     /// Whether a complete group has no row because it fails and is skipped. It may have had one.
