@@ -59,7 +59,7 @@ class Query:
             [
                 (replace(self, label="renamed"), True),
                 (replace(self, hours=12), self.range != RANGES[-1]),
-                (replace(self, condition="k <> 3"), self.key == "k" and self.source in SOURCES[:2]),
+                (replace(self, condition="k <> 3"), self.key == "k" and "UNION" not in self.source),
                 (replace(self, key=draw.choice(KEYS)), False),
                 (replace(self, aggregate=draw.choice(AGGREGATES)), False),
                 (replace(self, source=draw.choice(SOURCES)), False),

@@ -10,7 +10,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crate::{Argument, ColumnTest, Expr, Function, Operator, Stream, Variable, View};
+use crate::{Alias, Argument, ColumnTest, Expr, Function, Input, Operator, Stream, Variable, View};
 
 /// How the rows of one alias follow from those of an alias of another view, the *donor*.
 #[derive(Debug)]
@@ -57,14 +57,53 @@ fn by_slot(expr: &Expr, stream: &Stream) -> Expr {
 }
 
 /// Which of a logged stream's records reach an alias, and how often.
-#[derive(PartialEq)]
 struct Feed {
     stream: u64,
     filter: Option<Expr>,
+    /// The parts of `filter` that the alias does not test again. Those are all, if it can fail.
+    own_tests: Vec<Expr>,
     unnested: Vec<Expr>,
 }
 
 impl Feed {
+    fn of(input: Input<'_>, alias: &Alias) -> Self {
+        let slotted = |it| by_slot(it, input.stream);
+        let (mut own_tests, mut unnested) = (Vec::new(), Vec::new());
+        let filter = input.branch.and_then(|it| it.filter.as_ref());
+        if let Some(branch) = input.branch {
+            let again = alias.filter.iter().flat_map(Expr::conjuncts);
+            let again = Vec::from_iter(
+                again.map(|it| it.substitute(&mut |at, _| branch.outputs[at].clone())),
+            );
+            let is_own = |it: &&Expr| !again.contains(it) || filter.is_some_and(Expr::can_fail);
+            own_tests.extend(
+                filter
+                    .into_iter()
+                    .flat_map(Expr::conjuncts)
+                    .filter(is_own)
+                    .map(slotted),
+            );
+            own_tests.retain(|it| !matches!(it, Expr::Literal(value, _) if value.is_true()));
+            unnested.extend(
+                branch
+                    .unnested
+                    .iter()
+                    .map(|at| slotted(&branch.outputs[*at])),
+            );
+        }
+        Self {
+            stream: input.stream.id,
+            filter: filter.map(slotted),
+            own_tests,
+            unnested,
+        }
+    }
+
+    fn is_like(&self, other: &Self) -> bool {
+        (self.stream, &self.unnested) == (other.stream, &other.unnested)
+            && (self.filter == other.filter || self.own_tests == other.own_tests)
+    }
+
     fn can_fail(&self) -> bool {
         self.filter.iter().chain(&self.unnested).any(Expr::can_fail)
     }
@@ -106,16 +145,7 @@ impl<'a> Kept<'a> {
             true => expr.substitute(&mut |at, ty| Expr::Column(number(at), ty)),
             false => by_slot(expr, &alias.stream),
         };
-        let inputs = view.inputs_of(index).map(|input| {
-            let unnested = (input.branch.into_iter())
-                .flat_map(|it| it.unnested.iter().map(|at| &it.outputs[*at]));
-            let filter = input.branch.and_then(|it| it.filter.as_ref());
-            Feed {
-                stream: input.stream.id,
-                filter: filter.map(|it| by_slot(it, input.stream)),
-                unnested: unnested.map(|it| by_slot(it, input.stream)).collect(),
-            }
-        });
+        let inputs = view.inputs_of(index).map(|it| Feed::of(it, alias));
         let aggregates = view.aggregates.iter().enumerate();
         let aggregates = aggregates.filter_map(|(at, it)| match &it.argument {
             Argument::Local { alias, expr } if *alias == index => {
@@ -281,7 +311,13 @@ impl View {
         let mut meanings = Vec::new();
         let old = Kept::of(donor, alias, &mut meanings);
         let new = Kept::of(self, own, &mut meanings);
-        if new.inputs != old.inputs || !old.conditions.iter().all(|it| new.implies(it)) {
+        let is_fed_alike = new.inputs.len() == old.inputs.len()
+            && new
+                .inputs
+                .iter()
+                .zip(&old.inputs)
+                .all(|(a, b)| a.is_like(b));
+        if !is_fed_alike || !old.conditions.iter().all(|it| new.implies(it)) {
             return None;
         }
         // A ranked view whose rows never leave has dropped all but its leaders.
