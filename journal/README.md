@@ -294,6 +294,9 @@ These twelve explain most of the design. Read them in this order.
 - [A replacement pointed a dependent at another relation](bug-renamed-twice-read.md)
 - [Quotes changed when a query was printed and parsed again](bug-reparsed-sql.md)
 - [Replacements emptied views, or inherited rows that were not theirs](bug-replacements-lose-history.md)
+- [A skipped record stayed in other parts of its view](bug-skipped-record-stays.md)
+- [Stored views kept fixed mistakes, or could no longer be replaced](bug-outdated-views.md)
+- [Seven small faults in what SQL means](bug-small-sql-faults.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)
 - [Rare forms were misread as they were parsed or rewritten](bug-rewriting-corners.md)

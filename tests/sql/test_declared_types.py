@@ -21,7 +21,7 @@ TESTS = """
     CASE v WHEN c THEN 1 END; coalesce(v, x) = c; coalesce(x, v) = c; greatest(v, w) = c; nullif(v, 'z') = c; nullif(c, v)
     CASE WHEN k = 1 THEN x ELSE v END = c; CASE WHEN k = 1 THEN v ELSE x END = c; (ARRAY[v])[1] = c; c = ANY ('{"a "}'::varchar[])
     c IN (SELECT w FROM s); v IN (SELECT c FROM s); c = (SELECT w FROM s WHERE k = 1); c = (SELECT min(w) FROM s)
-    concat(nullif(v, c), '.'); concat(nullif(w, c), '.'); c = ANY (ARRAY[v]); c <> ALL (ARRAY[v, w])
+    nullif(v, c) || '.'; length(nullif(w, c)); nullif(v, 'z'::char(4)) = 'a'; c = ANY (ARRAY[v]); c <> ALL (ARRAY[v, w])
 """
 RIGHT_SIDES = [
     "SELECT 0::decimal(5, 2) AS k FROM d",

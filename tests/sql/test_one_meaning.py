@@ -42,6 +42,13 @@ QUERIES = {
     "numbered items": f"""SELECT id, x.* FROM {{t}}, LATERAL
         (SELECT h, row_number() OVER (), rank() OVER (), last_value(h) OVER () FROM {ITEMS} h) x""",
     "the first of some values": "SELECT id, (SELECT v FROM (VALUES (7), (1), (4)) x (v) WHERE v > k LIMIT 1) FROM {t}",
+    "a list of the first items": f"SELECT id, (SELECT string_agg(h, '+') FROM (SELECT h FROM {ITEMS} h LIMIT 2) x) FROM {{t}}",
+    "first items in groups": f"SELECT id, array_agg(h) FROM {{t}}, LATERAL (SELECT h FROM {ITEMS} h LIMIT 2) x GROUP BY id",
+    "items past a window": f"SELECT id, ARRAY(SELECT h FROM (SELECT h, lag(h) OVER () FROM {ITEMS} h) x WHERE lag <> 'a') AS a FROM {{t}}",
+    "items and one more": f"SELECT id, ARRAY(SELECT h FROM {ITEMS} h UNION ALL SELECT 'a') AS a FROM {{t}}",
+    "values of a row": "SELECT id, array_agg(v) FROM {t}, LATERAL (VALUES (cost), (k)) x (v) GROUP BY id",
+    "words of other dialects": """SELECT top, quote_literal(k) sort FROM (SELECT cluster.id AS top, k FROM {t} cluster) sample
+        WHERE top = ANY (VALUES (1), (2), ({n}))""",
     "a real among decimals": "SELECT id, r = ANY (ARRAY[0.1, 0.5]) AS a, r <> ALL (ARRAY[0.1, 0.5]) AS b, r IN (0.1, 0.5) AS c FROM {t}",
 }
 
@@ -135,6 +142,30 @@ def test_windows_of_time_are_the_same_in_every_zone(both, zone, size):
     both.ours.execute(f"CREATE MATERIALIZED VIEW v AS {ours}")
     for read in (ours, "SELECT * FROM v"):
         both.compare(read, query.format(f"date_bin('{size}', at, 'epoch')", "t"))
+
+
+@pytest.mark.parametrize("zone", ["Europe/Berlin", "America/Los_Angeles"])
+def test_so_are_the_windows_of_dates(both, zone):
+    query = """WITH days AS (SELECT DATE '2024-07-01' + k AS day FROM t)
+        SELECT extract(epoch FROM window_start)::bigint AS start FROM TUMBLE(days, day, INTERVAL '1 day')"""
+    both.ours.execute(f"CREATE MATERIALIZED VIEW v AS {query}")
+    both.ours.execute(f"SET TIME ZONE '{zone}'")
+    for read in (query, "SELECT * FROM v"):
+        both.compare(read, "SELECT (19905 + k) * 86400::bigint AS start FROM t")
+
+
+@pytest.mark.parametrize("peak, fails", [(5, False), (10**6, True)])
+def test_a_failing_group_fails_a_top_only_from_within_its_limit(both, peak, fails):
+    query = "SELECT id, rate FROM v ORDER BY peak DESC, id LIMIT 5"
+    both.ours.execute("CREATE MATERIALIZED VIEW v AS SELECT id, 1000 / sum(k) AS rate, max(cost) AS peak FROM s GROUP BY id")
+    both.ours.execute("INSERT INTO s (id, k, cost) SELECT i, 1, i * 7919 % 100003 FROM generate_series(1, 50000) i")
+    both.ours.execute("SET keep_reads = 0")
+    is_kept = "SELECT 1 FROM skewproof.kept_reads WHERE view = 'v' AND state = 'live'"
+    eventually(lambda: run(both.ours, query) and both.ours.execute(is_kept).fetchall())
+    both.ours.execute(f"INSERT INTO s (id, k, cost) VALUES (0, 0, {peak})")
+    kept = run(both.ours, query)
+    both.ours.execute("SET keep_reads = off")
+    assert kept == run(both.ours, query) and isinstance(kept, Answer) != fails
 
 
 @pytest.mark.parametrize("clock", ["localtimestamp", "current_date"])

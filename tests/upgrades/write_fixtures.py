@@ -10,6 +10,7 @@
 | frozen | embedded | a folder | It has only the view and the table of `stored_frozen.py`, whose rows are frozen. |
 | doubles | embedded | a folder | It has only the views of `stored_doubles.py`, and their input is trimmed. |
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
+| plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
 """
 
 import sys
@@ -17,12 +18,12 @@ import tempfile
 from contextlib import ExitStack
 from pathlib import Path
 
-from support import stored_doubles, stored_frozen, stored_topics, stored_work
+from support import stored_doubles, stored_frozen, stored_plans, stored_topics, stored_work
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack
 from support.harness import Cluster, Kafka, eventually
 
-KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles"]
+KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
 ENTRIES_TO_TRIM = 6500
 
@@ -75,6 +76,10 @@ def write(kind: str, directory: Path) -> Facts:
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill_wide(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
+    if kind == "plans":
+        with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
+            stored_plans.fill(cluster)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
     with ExitStack() as running:
         flags, kafka = [*FLAGS, "--input-partitions", 2], None
         if kind == "short":

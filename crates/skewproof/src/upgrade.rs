@@ -32,6 +32,14 @@ pub async fn run(args: Args) -> Result<()> {
         "Upgraded the cluster at version {}. Start it with this release.",
         state.head()
     ));
+    let outdated = skewproof_upgrade::outdated_views(&state);
+    if !outdated.is_empty() {
+        output::say(format_args!(
+            "These views run as the earlier release compiled them, with any mistake that it made. \
+             Replace each with its own definition, which skewproof.outdated_views gives: {}",
+            outdated.join(", ")
+        ));
+    }
     let holding = state.views_that_could_hold_input();
     if !holding.is_empty() {
         output::say(format_args!(

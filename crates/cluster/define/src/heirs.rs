@@ -21,6 +21,8 @@ use skewproof_query::{Catalog, Fit, History, View};
 pub(crate) struct Succession {
     pub heirs: Vec<(ViewId, ViewId)>,
     pub rebuilt: Vec<(ViewId, ViewId)>,
+    /// Whether some view cannot inherit, though what it replaces could not be built again.
+    pub lacks_donor: bool,
 }
 
 /// Trims the replacement that has just been added to `next`.
@@ -28,7 +30,7 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Success
     let replacement = next.replacements.last()?.clone();
     let after = next.after_replacement(&replacement)?;
     let (mut donors, mut rebuilt) = (BTreeMap::new(), Vec::new());
-    let mut afresh = BTreeSet::new();
+    let (mut afresh, mut lacks_donor) = (BTreeSet::new(), false);
     for (old, new) in replacement
         .views
         .iter()
@@ -40,6 +42,7 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Success
         let starts_again = new.id == replacement.id()
             && (asked.is_some() || is_unchanged(next, new) && state.can_replay(new));
         let donor = donor_for(state, next, *old, new).filter(|_| !starts_again);
+        lacks_donor |= donor.is_none() && asked.is_none() && !is_rebuildable(state, next, *old);
         match (donor, asked) {
             (Some(donor), Some(History::Complete)) if donor.has_started_late() => {
                 afresh.insert(new.id);
@@ -76,7 +79,15 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Success
     }
     next.replacements.last_mut()?.views = views;
     let heirs = donors.into_iter().collect();
-    Some(Succession { heirs, rebuilt })
+    Some(Succession {
+        heirs,
+        rebuilt,
+        lacks_donor,
+    })
+}
+
+fn is_rebuildable(state: &ControlState, catalog: &Catalog, view: ViewId) -> bool {
+    (catalog.family_of(view).iter()).all(|it| state.check_rebuildable(it).is_ok())
 }
 
 /// What answers for the statement of the view `old`, and may have trimmed records of a stream that `new` reads.
@@ -115,7 +126,7 @@ fn donor_for<'a>(
 ) -> Option<&'a Deployment> {
     let family = catalog.family_of(old);
     // A new condition may be meant to leave out failed records, and only the log can do that.
-    let worst = match family.iter().all(|it| state.check_rebuildable(it).is_ok()) {
+    let worst = match is_rebuildable(state, catalog, old) {
         true => Fit::Exact,
         false => Fit::MoreFailures,
     };

@@ -13,8 +13,10 @@ mod trial;
 use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
-use skewproof_query::{Catalog, Defined, SqlError, Stream, within_effort};
+use skewproof_query::{Catalog, Defined, OnError, SqlError, Stream, within_effort};
+use skewproof_sql::without_refinements;
 
+use heirs::Succession;
 pub use kept::{keeping, may_keep};
 pub use trial::try_definition;
 
@@ -39,12 +41,9 @@ pub fn try_as(
     (catalog, owners): (&Catalog, &Owners),
     sql: &str,
 ) -> Result<(Catalog, Definition, Defined), SqlError> {
-    let (mut next, mut defined) = within_effort(|| try_definition(catalog, sql))?;
+    let (mut next, mut defined, succession) = try_keeping_rows(state, catalog, sql)?;
     difference::check_rejects(catalog, &next)?;
     defined.altered = difference::altered(catalog, &next);
-    let succession = (defined.replacement)
-        .and_then(|_| heirs::choose(state, &mut next))
-        .unwrap_or_default();
     note_longer_retentions(state, catalog, &mut next);
     let change = catalog.change_to(&next);
     if let Some(author) = author.owner {
@@ -91,6 +90,31 @@ pub fn try_as(
         ..Definition::default()
     };
     Ok((next, definition, defined))
+}
+
+/// Applies a definition to a copy of `catalog`, with the plans under which its views can inherit.
+fn try_keeping_rows(
+    state: &ControlState,
+    catalog: &Catalog,
+    sql: &str,
+) -> Result<(Catalog, Defined, Succession), SqlError> {
+    let attempt = || {
+        let (mut next, defined) = within_effort(|| try_definition(catalog, sql))?;
+        let succession = defined
+            .replacement
+            .and_then(|_| heirs::choose(state, &mut next));
+        Ok((next, defined, succession.unwrap_or_default()))
+    };
+    let refined = attempt()?;
+    if refined.2.lacks_donor
+        && let Ok((next, defined, succession)) = without_refinements(attempt)
+        && !succession.lacks_donor
+        && (next.pending_views().filter(|it| it.id > catalog.last_id))
+            .all(|it| next.options(it.id).on_error == OnError::Fail)
+    {
+        return Ok((next, defined, succession));
+    }
+    Ok(refined)
 }
 
 /// What `sql` would do in `state`, for the log and for its author. The caller adds any premise.

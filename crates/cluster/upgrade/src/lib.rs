@@ -30,6 +30,13 @@ use skewproof_log::{Log, Partition};
 
 pub use exporter::Exporter;
 
+/// The names of the views that this release would compile differently.
+pub fn outdated_views(state: &ControlState) -> Vec<&str> {
+    let views = skewproof_sql::named_views(&state.catalog);
+    let outdated = views.filter(|it| skewproof_sql::why_outdated(&state.catalog, it).is_some());
+    outdated.map(|it| it.name.as_str()).collect()
+}
+
 /// Upgrades `log` and returns the state that it holds, or `None` if it needed no upgrade.
 pub async fn upgrade(log: &dyn Log) -> Result<Option<ControlState>> {
     match Start::find(log).await {

@@ -6,7 +6,7 @@ use skewproof_query::Type::{BigInt, Boolean, Double, Text, Timestamp};
 
 pub(crate) use skewproof_query::plan::DATABASE;
 use skewproof_query::{Column, Row, SqlError, Type, Value};
-use skewproof_sql::{Accepted, accepted};
+use skewproof_sql::{Accepted, accepted, named_views, why_outdated};
 
 use crate::activity::{self, Oversight};
 use crate::pg_catalog::PG_CATALOG;
@@ -34,6 +34,8 @@ enum RowSource {
     Errors,
     /// The views of the version being read, with those that are broken.
     Views,
+    /// Those of them that this release would compile differently.
+    OutdatedViews,
     /// The cluster's kept views, and this gateway's kept selections.
     KeptReads,
     /// What the sinks' gateways last said.
@@ -107,6 +109,11 @@ pub(crate) const TABLES: &[SystemTable] = &[
             ("held_input_bytes", BigInt),
         ],
         source: RowSource::Views,
+    },
+    SystemTable {
+        name: "outdated_views",
+        columns: &[("view", Text), ("definition", Text), ("reason", Text)],
+        source: RowSource::OutdatedViews,
     },
     SystemTable {
         name: "kept_reads",
@@ -261,9 +268,11 @@ impl SystemTable {
     pub fn would_show(&self, changes: &Changes) -> bool {
         match self.source {
             RowSource::Producers | RowSource::Streams | RowSource::Errors => !changes.is_empty(),
-            RowSource::Views | RowSource::Sinks | RowSource::KeptReads | RowSource::Status(_) => {
-                changes.has_definitions()
-            }
+            RowSource::Views
+            | RowSource::OutdatedViews
+            | RowSource::Sinks
+            | RowSource::KeptReads
+            | RowSource::Status(_) => changes.has_definitions(),
             RowSource::Functions | RowSource::Connections(_) => false,
         }
     }
@@ -281,6 +290,7 @@ impl SystemTable {
             }
             RowSource::Errors => errors(reading.snapshot().await?).await?,
             RowSource::Views => views(reading.snapshot().await?).await,
+            RowSource::OutdatedViews => outdated_views(reading.snapshot().await?).await?,
             RowSource::KeptReads => {
                 let kept = reading.client.kept_reads().await;
                 kept.iter().map(|it| kept_read(it, oversight)).collect()
@@ -362,6 +372,20 @@ fn kept_read(kept: &KeptRead, oversight: &Oversight) -> Row {
         kept.state_bytes.map_or(Value::Null, count),
         text(&kept.user),
     ]
+}
+
+/// This compiles every view again, one at a time, so that the statement can be cancelled.
+async fn outdated_views(snapshot: &Snapshot) -> Result<Vec<Row>, SqlError> {
+    let (catalog, mut rows) = (snapshot.catalog(), Vec::new());
+    for view in Vec::from_iter(named_views(&catalog).cloned()) {
+        let catalog = catalog.clone();
+        let row = tokio::task::spawn_blocking(move || {
+            let why = why_outdated(&catalog, &view)?;
+            Some(vec![text(&view.name), text(&view.sql), text(&why)])
+        });
+        rows.extend(row.await.map_err(SqlError::internal)?);
+    }
+    Ok(rows)
 }
 
 async fn errors(snapshot: &Snapshot) -> Result<Vec<Row>, SqlError> {

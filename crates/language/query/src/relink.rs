@@ -1,8 +1,9 @@
 //! Edits a compiled view so that it follows a change to what it reads, without compiling it again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crate::{Argument, Expr, Stream, View};
+use crate::{Argument, Expr, Stream, View, position_or_push};
 
 impl View {
     /// Lets `edit` change its copy of each stream that it reads.
@@ -56,6 +57,61 @@ impl View {
         }
         for expr in exprs {
             *expr = expr.substitute(&mut |at, ty| Expr::Column(moved(at), ty));
+        }
+    }
+
+    /// What it computes, in a form that no `ALTER` changes. It cannot be run. `family` are the views of
+    /// its statement, which it names by their places.
+    pub fn bare_plan(&self, family: &[Arc<Self>]) -> Self {
+        let mut view = self.unnamed();
+        let streams = BTreeMap::from_iter(self.logged_streams().map(|it| (it.id, it)));
+        for (id, stream) in streams {
+            view.renumber(id, |at| stream.slot(at));
+        }
+        for alias in (0..self.aliases.len()).filter(|at| self.aliases[*at].stream.is_union()) {
+            view.keep_read_columns(alias);
+        }
+        let strip = |it: &mut Stream| {
+            (it.name, it.sql, it.topic, it.retention_micros, it.table) = Default::default();
+            (
+                it.columns,
+                it.lengths,
+                it.mapping,
+                it.past,
+                it.has_small_weights,
+            ) = Default::default();
+        };
+        view.aliases
+            .iter_mut()
+            .for_each(|it| strip(Arc::make_mut(&mut it.stream)));
+        view.edit_streams(|it| {
+            strip(it);
+            let place = family.iter().position(|inner| inner.id == it.id);
+            it.id = place.map_or(it.id, |at| u64::MAX - at as u64);
+        });
+        view
+    }
+
+    /// Leaves the branches of an alias only the outputs that it reads, in the order in which it does.
+    fn keep_read_columns(&mut self, index: usize) {
+        let (alias, mut read) = (&mut self.aliases[index], Vec::new());
+        let arguments = self
+            .aggregates
+            .iter_mut()
+            .filter_map(|it| match &mut it.argument {
+                Argument::Local { alias, expr } if *alias == index => Some(expr),
+                _ => None,
+            });
+        let bindings = alias.bindings.iter_mut().map(|(_, expr)| expr);
+        for expr in alias.filter.iter_mut().chain(bindings).chain(arguments) {
+            *expr =
+                expr.substitute(&mut |at, ty| Expr::Column(position_or_push(&mut read, at), ty));
+        }
+        for branch in &mut Arc::make_mut(&mut alias.stream).branches {
+            for at in &mut branch.unnested {
+                *at = position_or_push(&mut read, *at);
+            }
+            branch.outputs = read.iter().map(|at| branch.outputs[*at].clone()).collect();
         }
     }
 

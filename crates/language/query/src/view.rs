@@ -92,7 +92,7 @@ impl View {
             && self.unnamed() == other.unnamed()
     }
 
-    fn unnamed(&self) -> Self {
+    pub(crate) fn unnamed(&self) -> Self {
         let mut view = self.clone();
         (view.id, view.name, view.sql, view.lowered) = Default::default();
         view.columns.clear();

@@ -11,6 +11,7 @@
 //! - `COLLATE` may follow a cast, and `ARRAY` after one is not an alias.
 //! - `TRIM` has all its forms, and keeps its side in each. `INTERVAL(p)` is an error, as the parser drops `p`.
 //! - In `TUMBLE(TABLE t, DESCRIPTOR(c), ...)`, the first argument is read as `t`.
+//! - Words that only other dialects reserve, such as `cluster`, are aliases without `AS`.
 //! - A long list of ANDs or ORs becomes a balanced tree, so its length is not limited by depth. Its
 //!   operands keep their order, and it prints as it was written.
 
@@ -141,6 +142,34 @@ fn may_follow(left: &Expr, parser: &Parser) -> bool {
     };
     let is_not_null = is_word(next, "not") && is_word(parser.peek_nth_token_ref(1), "null");
     !is_chained && !is_not_null
+}
+
+/// Whether `keyword`, which has just been read, is a name in PostgreSQL and starts no clause of another dialect.
+fn is_foreign_word_alone(keyword: Keyword, parser: &Parser) -> bool {
+    use Keyword::{
+        CLUSTER, CONNECT, DISTRIBUTE, EXPLAIN, FORMAT, OPEN, OUTPUT, PARTITION, SAMPLE, SETTINGS,
+        SORT, START, VIEW,
+    };
+    const AFTER_AN_ALIAS: &str = "from where join inner left right full cross natural global on using group \
+        having window order limit offset fetch union intersect except set";
+    let next = parser.peek_token_ref();
+    matches!(
+        keyword,
+        CLUSTER
+            | CONNECT
+            | DISTRIBUTE
+            | EXPLAIN
+            | FORMAT
+            | OPEN
+            | OUTPUT
+            | PARTITION
+            | SAMPLE
+            | SETTINGS
+            | SORT
+            | START
+            | VIEW
+    ) && (matches!(next.token, Token::EOF | Token::Comma | Token::RParen)
+        || AFTER_AN_ALIAS.split(' ').any(|word| is_word(next, word)))
 }
 
 /// Whether `[NOT] IN ((...)` comes next, and then a comma or an operator. The parser would take a
@@ -318,6 +347,11 @@ impl Dialect for Corrected {
     fn is_select_item_alias(&self, explicit: bool, keyword: &Keyword, parser: &mut Parser) -> bool {
         (explicit || *keyword != Keyword::ARRAY)
             && BASE.is_select_item_alias(explicit, keyword, parser)
+            || is_foreign_word_alone(*keyword, parser)
+    }
+
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        BASE.is_table_alias(keyword, parser) || is_foreign_word_alone(*keyword, parser)
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {

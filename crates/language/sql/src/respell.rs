@@ -1,5 +1,6 @@
 //! Turns some spellings that the parser does not know into ones that it does, token by token.
 
+use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::SqlError;
@@ -8,7 +9,9 @@ use crate::tokens::is_word;
 /// The tokens of one statement, as the parser needs them.
 pub(crate) fn respelled(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>, SqlError> {
     mark_as_of_joins(&mut tokens);
-    let matters = |token: &TokenWithSpan| is_any(token, &["fetch", "rollup", "cube"]);
+    unreserve_top(&mut tokens);
+    let matters =
+        |token: &TokenWithSpan| is_any(token, &["fetch", "rollup", "cube", "any", "some", "all"]);
     if !tokens.iter().any(matters) {
         return Ok(tokens);
     }
@@ -27,6 +30,14 @@ pub(crate) fn respelled(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
             {
                 edits.bracket_items(at + 1);
             }
+            [operator, quantifier, open, values, row, ..]
+                if is_any(quantifier, &["any", "some", "all"])
+                    && is_word(values, "values")
+                    && [&open.token, &row.token] == [&Token::LParen; 2]
+                    && !is_any(operator, &["union", "intersect", "except", "select"]) =>
+            {
+                edits.select_from_values(at + 2);
+            }
             _ => {}
         }
     }
@@ -38,6 +49,19 @@ pub(crate) fn respelled(mut tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithS
 
 fn is_any(token: &TokenWithSpan, words: &[&str]) -> bool {
     words.iter().any(|word| is_word(token, word))
+}
+
+/// `top` is a name, unless a count follows it as in other dialects.
+fn unreserve_top(tokens: &mut [TokenWithSpan]) {
+    for at in 0..tokens.len() {
+        let next = tokens.get(at + 1).map(|it| &it.token);
+        if !matches!(next, Some(Token::Number(..) | Token::LParen))
+            && let Token::Word(word) = &mut tokens[at].token
+            && word.keyword == Keyword::TOP
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
 }
 
 /// The parser knows only another spelling of `ASOF JOIN`. But it lets `GLOBAL` precede any join, which
@@ -116,6 +140,14 @@ impl<'a> Edits<'a> {
             .into_iter()
             .for_each(|at| self.replacements[at].clear());
         Ok(())
+    }
+
+    /// After `ANY`, the parser would take the `VALUES` in the brackets that open here for a function.
+    fn select_from_values(&mut self, open: usize) {
+        let [select, from] = ["SELECT", "FROM"].map(Token::make_keyword);
+        self.replacements[open].extend([select, Token::Mul, from, Token::LParen]);
+        let alias = Token::make_word("*VALUES*", Some('"'));
+        self.replacements[self.next[open] - 1].extend([alias, Token::RParen]);
     }
 
     /// In the list that opens here, the parser would take the bracket in `(a + 1) / 10` for another list.

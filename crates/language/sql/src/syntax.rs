@@ -505,6 +505,17 @@ pub(crate) fn is_plain_table(factor: &ast::TableFactor) -> bool {
         && args.as_ref().is_none_or(|args| args.settings.is_none()))
 }
 
+/// `CAST(expr AS data_type)`.
+pub(crate) fn cast_as(expr: ast::Expr, data_type: DataType) -> ast::Expr {
+    ast::Expr::Cast {
+        kind: ast::CastKind::Cast,
+        expr: Box::new(expr),
+        data_type,
+        array: false,
+        format: None,
+    }
+}
+
 /// The call and the type, if `expr` casts a `count` to a decimal. That is one aggregate, which is
 /// never a BIGINT and so has 38 digits.
 pub(crate) fn decimal_count(expr: &ast::Expr) -> Option<(&ast::Function, &ast::DataType)> {

@@ -15,6 +15,14 @@ const MAX_WINDOWS_OF_A_ROW: i128 = 64;
 
 /// The subquery that `factor` stands for, if it is one of these functions.
 pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
+    as_subquery_of_dates(factor, |_, _| Ok(false))
+}
+
+/// The same, given a test of whether a column of some rows is a DATE. That then stands for midnight in UTC.
+pub(crate) fn as_subquery_of_dates(
+    factor: &TableFactor,
+    is_date: impl FnOnce(&ast::Select, &ast::Expr) -> Result<bool, SqlError>,
+) -> Result<Option<TableFactor>, SqlError> {
     let (name, args, alias) = match factor {
         TableFactor::Table {
             name,
@@ -57,10 +65,19 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
         _ => &[],
     };
     let (own_name, time) = relation.last().zip(column(time)).ok_or_else(misused)?;
-    let (rows, time) = (
+    let (rows, mut time) = (
         syntax::select_from(relation.to_vec().into())?,
         ast::Expr::Identifier(time.clone()),
     );
+    if is_date(&rows, &time)? {
+        let midnight = ast::DataType::Timestamp(None, ast::TimezoneInfo::None);
+        time = ast::Expr::AtTimeZone {
+            timestamp: Box::new(syntax::cast_as(time, midnight)),
+            time_zone: Box::new(ast::Expr::value(ast::Value::SingleQuotedString(
+                "UTC".into(),
+            ))),
+        };
+    }
     let alias = alias.clone().unwrap_or_else(|| TableAlias {
         explicit: true,
         name: own_name.clone(),
@@ -92,15 +109,12 @@ fn windows(
     let too_many = format!("a window that is more than {MAX_WINDOWS_OF_A_ROW} slides long");
     syntax::refuse([(size > slide * MAX_WINDOWS_OF_A_ROW, too_many.as_str())])?;
     let text = |text: String| ast::Expr::value(ast::Value::SingleQuotedString(text));
-    let interval = |micros: i128| ast::Expr::Cast {
-        kind: ast::CastKind::Cast,
-        expr: Box::new(text(format!("{micros} microseconds"))),
-        data_type: ast::DataType::Interval {
+    let interval = |micros: i128| {
+        let ty = ast::DataType::Interval {
             fields: None,
             precision: None,
-        },
-        array: false,
-        format: None,
+        };
+        syntax::cast_as(text(format!("{micros} microseconds")), ty)
     };
     let binary = |left: &ast::Expr, op, right| ast::Expr::BinaryOp {
         left: Box::new(left.clone()),

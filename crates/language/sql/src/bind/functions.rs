@@ -49,7 +49,7 @@ pub(super) fn is_operator(name: &str) -> bool {
     name.starts_with(|c: char| c.is_ascii_punctuation() && c != '_')
 }
 
-pub(super) fn call(name: &str, args: Vec<Term>) -> Result<Term, SqlError> {
+pub(super) fn call(name: &str, mut args: Vec<Term>) -> Result<Term, SqlError> {
     if let Some((_, fewest, build)) = VARIADIC.iter().find(|(known, ..)| *known == name) {
         let declared = match (name, &args[..]) {
             ("coalesce" | "greatest" | "least", _) => common_declaration(&args),
@@ -64,6 +64,9 @@ pub(super) fn call(name: &str, args: Vec<Term>) -> Result<Term, SqlError> {
             true => build(args).map(|expr| Term::Typed(expr, declared)),
             false => Err(missing(name, &args)),
         };
+    }
+    if name == "quote_literal" && matches!(&args[..], [only] if !only.fits(Type::Text)) {
+        args = vec![args.remove(0).to(Type::Text)?.into()];
     }
     let kind = if is_operator(name) {
         "operator"
@@ -161,8 +164,9 @@ fn choice(operator: Operator, name: &str, args: Vec<Term>) -> Built {
 fn null_if(args: Vec<Term>) -> Built {
     let [value, other] = <[Term; 2]>::try_from(args).map_err(|args| missing("nullif", &args))?;
     if value.is_varchar() && matches!(other.ty(), Some(Type::Char(_))) {
-        // They are compared as CHARs, but the result keeps its trailing spaces.
-        return Ok(unless(equal(value.clone(), other)?, value.settle()?));
+        // PostgreSQL's result is a CHAR without a length, whose trailing spaces do not count.
+        let trimmed = call("rtrim", vec![value.clone()])?.settle()?;
+        return Ok(unless(equal(value, other)?, trimmed));
     }
     // PostgreSQL's result would be a text for the first, and a CHAR without a length for the second.
     let is_padded_otherwise = matches!(

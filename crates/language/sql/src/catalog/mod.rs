@@ -5,6 +5,7 @@ mod columns;
 mod declare;
 mod meaning;
 mod names;
+mod outdated;
 mod plain;
 mod readers;
 mod rename;
@@ -20,6 +21,7 @@ use sqlparser::ast;
 
 use self::alter::Alter;
 pub(crate) use self::names::Names;
+pub use self::outdated::{named_views, why_outdated};
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;

@@ -12,7 +12,7 @@
 use std::collections::BTreeSet;
 use std::mem::take;
 
-use super::block::Block;
+use super::block::{Block, Select};
 use super::{Lowering, Result, boolean, is_null, is_same, not};
 use crate::bind::{NOW, Named};
 use crate::plan::{ColumnId, Computation, JoinKind, Plan, Quantifier, SetCall, SetFunction};
@@ -26,6 +26,8 @@ pub(super) struct Answers {
     pub keys: Vec<Key>,
     /// Whether it reads the exact domain of its keys, with no guard.
     pub has_exact_domain: bool,
+    /// The exact domain that it reads, if any, with the guards that the domain's rows have passed.
+    pub asked_by: Option<(Select, Vec<Expr>)>,
 }
 
 /// An outer row's answers are those in which `inner` has the value of `outer`.
@@ -62,6 +64,7 @@ impl Lowering<'_> {
                     outputs,
                     keys,
                     has_exact_domain: false,
+                    asked_by: None,
                 });
             }
         }
@@ -97,6 +100,7 @@ impl Lowering<'_> {
             outputs,
             keys,
             has_exact_domain: is_exact && guards.is_empty(),
+            asked_by: is_exact.then(|| (stored, guards.to_vec())),
         })
     }
 

@@ -38,15 +38,6 @@ pub(super) fn order_of(plan: &Plan) -> &[SortKey] {
     }
 }
 
-/// Whether a read would get the rows of `plan` in some order. A view's subqueries have none.
-pub(super) fn is_sorted(plan: &Plan) -> bool {
-    match plan {
-        Plan::Sort { .. } => true,
-        Plan::Aggregate { .. } => false,
-        _ => plan.inputs().into_iter().any(is_sorted),
-    }
-}
-
 fn bounds(limit: Option<usize>, offset: usize) -> (u64, u64) {
     let last = match limit {
         Some(0) => 0,
@@ -139,7 +130,7 @@ impl Lowering<'_> {
             "in a view, {what} that has no ORDER BY of its own, over a query that has one,"
         );
         syntax::refuse([(
-            self.is_new && is_sorted(super::unsorted(input)),
+            self.is_new && self.is_sorted(super::unsorted(input)),
             what.as_str(),
         )])
     }

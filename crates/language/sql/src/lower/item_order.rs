@@ -5,11 +5,15 @@
 
 use std::mem::take;
 
-use super::first_rows::is_sorted;
+use super::first_rows::order_of;
+use super::from::is_flat;
 use super::windows::{is_list, sees_ties};
 use super::{Lowering, bigint};
-use crate::plan::{Computation, ComputedColumns, FrameBound, Plan, Quantifier, Window};
-use crate::{SortKey, Type};
+use crate::plan::{
+    Branch, ColumnId, Computation, ComputedColumns, FrameBound, Plan, Quantifier, SetOperator,
+    Window,
+};
+use crate::{Expr, SortKey, Type};
 
 impl Lowering<'_> {
     /// Does so in a query and in all its subqueries.
@@ -34,7 +38,6 @@ impl Lowering<'_> {
         for input in plan.inputs_mut() {
             self.order_items_in(input);
         }
-        let reads_relation = |plan: &Plan| plan.nodes().any(|it| matches!(it, Plan::Scan { .. }));
         match plan {
             Plan::Limit { input, .. } if !reads_relation(input) => self.sort_by_position(input),
             Plan::Aggregate {
@@ -59,8 +62,32 @@ impl Lowering<'_> {
     }
 
     fn sort_by_position(&mut self, plan: &mut Plan) {
-        let order = self.positions(plan);
-        *plan = take(plan).sort(order);
+        if order_of(plan).is_empty() {
+            let order = self.positions(plan);
+            *plan = take(plan).sort(order);
+        }
+    }
+
+    /// Whether an ORDER BY gives a read the rows of `plan` in some order. A view's subqueries have none.
+    pub(super) fn is_sorted(&self, plan: &Plan) -> bool {
+        match plan {
+            Plan::Sort { order, .. } if !self.is_by_position(order) => true,
+            Plan::Aggregate { .. } => false,
+            _ => plan.inputs().into_iter().any(|it| self.is_sorted(it)),
+        }
+    }
+
+    fn is_by_position(&self, order: &[SortKey]) -> bool {
+        (order.iter()).all(|key| {
+            key.expr
+                .as_column()
+                .is_some_and(|id| self.positions.contains(&id))
+        })
+    }
+
+    fn by_position(&mut self, id: ColumnId) -> SortKey {
+        self.positions.insert(id);
+        SortKey::ascending(Expr::Column(id, Type::BigInt))
     }
 
     /// Numbers the items of the sets in `plan`, and returns those numbers, outermost first. An order
@@ -70,7 +97,7 @@ impl Lowering<'_> {
         while let Plan::Window { input, .. } = plan {
             plan = input;
         }
-        if !is_sorted(plan) {
+        if !self.is_sorted(plan) {
             self.number(plan, &mut order);
         }
         order
@@ -78,13 +105,36 @@ impl Lowering<'_> {
 
     fn number(&mut self, plan: &mut Plan, order: &mut Vec<SortKey>) {
         let position = match plan {
+            Plan::Map { input, columns } if !is_flat(input) => {
+                let mut hidden = Vec::new();
+                self.number(input, &mut hidden);
+                for key in hidden {
+                    let id = self.new_column(Type::BigInt);
+                    columns.push((id, key.expr));
+                    order.push(self.by_position(id));
+                }
+                return;
+            }
             Plan::Filter { input, .. } | Plan::Map { input, .. } => {
                 return self.number(input, order);
             }
+            Plan::Window { input, window, .. }
+                if window.partition.is_empty() && self.is_by_position(&window.order) =>
+            {
+                return self.number(input, order);
+            }
+            Plan::Limit { input, .. } => return order.extend_from_slice(order_of(input)),
+            Plan::Set {
+                operator: SetOperator::UnionAll,
+                branches,
+                columns,
+            } if !branches.iter().any(|it| reads_relation(&it.plan)) => {
+                return self.number_operands(branches, columns, order);
+            }
             Plan::Join { left, right, .. } => {
-                // A join may reorder VALUES, but it computes a set for one row at a time.
+                // A join may reorder constant VALUES, but it computes the others for one row at a time.
                 for side in [left, right] {
-                    if side.nodes().any(|it| matches!(it, Plan::Expand { .. })) {
+                    if side.nodes().any(is_for_one_row) {
                         self.number(side, order);
                     }
                 }
@@ -104,10 +154,46 @@ impl Lowering<'_> {
             }
             _ => return,
         };
-        order.push(SortKey::ascending(crate::Expr::Column(
-            position,
-            Type::BigInt,
-        )));
+        order.push(self.by_position(position));
+    }
+
+    /// The rows of a UNION ALL come operand by operand.
+    fn number_operands(
+        &mut self,
+        branches: &mut [Branch],
+        columns: &mut Vec<ColumnId>,
+        order: &mut Vec<SortKey>,
+    ) {
+        for (branch, place) in branches.iter_mut().zip(1..) {
+            let mut within = Vec::new();
+            self.number(&mut branch.plan, &mut within);
+            branch.outputs.push(bigint(place));
+            branch.outputs.extend(within.into_iter().map(|it| it.expr));
+        }
+        let width = branches
+            .iter()
+            .map(|it| it.outputs.len())
+            .max()
+            .unwrap_or(0);
+        branches
+            .iter_mut()
+            .for_each(|it| it.outputs.resize(width, bigint(0)));
+        while columns.len() < width {
+            let id = self.new_column(Type::BigInt);
+            columns.push(id);
+            order.push(self.by_position(id));
+        }
+    }
+}
+
+fn reads_relation(plan: &Plan) -> bool {
+    plan.nodes().any(|it| matches!(it, Plan::Scan { .. }))
+}
+
+fn is_for_one_row(node: &Plan) -> bool {
+    match node {
+        Plan::Values { rows, .. } => !rows.iter().flatten().all(Expr::is_constant),
+        other => matches!(other, Plan::Expand { .. }),
     }
 }
 

@@ -10,11 +10,12 @@
 
 use super::block::{Block, Select, is_over};
 use super::correlated::{Answers, Key};
+use super::failing::{computes, guarded};
 use super::{Lowering, Result, bigint, boolean, compare, is_same, null};
 use crate::bind::Named;
 use crate::compile::Sources;
 use crate::plan::Plan;
-use crate::{Comparison, Expr, Function, Type, Value};
+use crate::{Comparison, Expr, Function, Operator, Type, Value};
 
 /// What a row of the join needs from a lookup, or else is dropped.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -77,6 +78,7 @@ impl Lowering<'_> {
             mut outputs,
             keys,
             has_exact_domain,
+            asked_by,
         } = answers;
         let width = outputs.len();
         outputs.extend(keys.iter().map(|key| self.named(key.inner.clone())));
@@ -93,7 +95,15 @@ impl Lowering<'_> {
         }
         let mut names = (1..).map(|number| format!("{name}#{number}"));
         let name = names.find(|name| block.sources.0.iter().all(|it| it.name != *name));
+        let answered = rows.clone();
         let mut columns = self.add_select(block, &name.unwrap_or_default(), rows)?;
+        // A key on which the subquery fails has no answer either, and must not pass for one that has none.
+        if let Some((domain, guards)) = asked_by.filter(|_| is_padded) {
+            let guard = Expr::connect(Operator::And, guards);
+            let failures = self.failures_of_keys(&answered, &domain, &columns[width..]);
+            let failures = failures.into_iter().map(|it| guarded(guard.as_ref(), it));
+            block.conditions.extend(computes(failures));
+        }
         for (key, column) in keys.into_iter().zip(columns.split_off(width)) {
             block.conditions.push(match key.rejects_null && !is_padded {
                 true => compare(key.outer, Comparison::Equal, column),

@@ -12,6 +12,7 @@ mod as_of_ranges;
 mod block;
 mod clock;
 mod correlated;
+mod failing;
 mod first_rows;
 mod from;
 mod groups;
@@ -73,6 +74,8 @@ struct Lowering<'a> {
     ranks: RankBounds,
     /// The columns of each [copy](Copies) that are read in any copy.
     tie_breakers: BTreeSet<ColumnId>,
+    /// The columns that [number items](item_order).
+    positions: BTreeSet<ColumnId>,
     /// A relation that the query reads. Rows that come from none are computed beside it.
     anchor: Option<Arc<Stream>>,
     inner: Vec<(Arc<View>, Bound)>,
@@ -126,13 +129,16 @@ pub(crate) fn lower_plan(
         next_column: width,
         ranks: RankBounds::default(),
         tie_breakers: BTreeSet::new(),
+        positions: BTreeSet::new(),
         anchor: None,
         inner: Vec::new(),
         depth: 0,
         work: 0,
     };
     lowering.order_items(&mut plan, &mut computed);
-    lowering.move_ranges(&mut plan);
+    if crate::refinements::are_on() {
+        lowering.move_ranges(&mut plan);
+    }
     lowering.survey(&plan, &outputs, &computed, &copies)?;
     lowering.computed = computed;
     let own = lowering.select(&plan, outputs)?;

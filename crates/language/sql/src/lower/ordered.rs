@@ -25,7 +25,9 @@ impl Lowering<'_> {
             self.check_unsorted(input, "a LIMIT, DISTINCT ON or window")?;
         }
         refuse_months(&window)?;
-        self.guard_arguments(&mut window);
+        if crate::refinements::are_on() {
+            self.guard_arguments(&mut window);
+        }
         let read = self.reads(outputs.iter().map(|it| &it.expr));
         let mut block = self.block(input, &read | &self.reads(window.expressions()))?;
         for expr in window.expressions_mut() {

@@ -8,13 +8,14 @@ use std::collections::BTreeSet;
 
 use super::as_of_ranges::is_as_of;
 use super::block::Select;
+use super::failing::{computes, guarded};
 use super::first_rows::Request;
 use super::{Lowering, Result, is_same};
-use crate::RankFunction;
 use crate::bind::Named;
 use crate::plan::{
     ColumnId, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
 };
+use crate::{Expr, Function, RankFunction};
 
 impl Lowering<'_> {
     /// `plan` starts with the windows of one SELECT, which all see the same rows.
@@ -107,6 +108,22 @@ impl Lowering<'_> {
         });
     }
 
+    /// What a window computes from each row, as far as that can fail. All of it is lowered.
+    fn fallible_inputs(&self, keys: &[Expr], measures: &[Measure]) -> Vec<Expr> {
+        let mut inputs = keys.to_vec();
+        for measure in measures {
+            inputs.extend(measure.filter.clone());
+            inputs.extend(
+                measure
+                    .args
+                    .iter()
+                    .map(|it| guarded(measure.filter.as_ref(), it.clone())),
+            );
+        }
+        inputs.retain(|it| crate::refinements::are_on() && self.may_fail(it));
+        inputs
+    }
+
     fn whole_partitions(
         &mut self,
         input: &Plan,
@@ -131,6 +148,10 @@ impl Lowering<'_> {
             lowered.push((keys, measures));
         }
         let rows = block.clone();
+        let fallible = lowered
+            .iter()
+            .map(|(keys, measures)| self.fallible_inputs(keys, measures));
+        let fallible = Vec::from_iter(fallible.flatten());
         for (window, (keys, measures)) in windows.iter().zip(lowered) {
             let mut groups = Select::bag(
                 rows.clone(),
@@ -141,7 +162,18 @@ impl Lowering<'_> {
                 let value = groups.measure(measure)?;
                 groups.outputs.push(Named::new("value", value));
             }
+            let own = self.fallible_inputs(&keys, &measures);
+            for other in fallible.iter().filter(|it| !own.contains(it)) {
+                groups.call(Function::Count, other.clone());
+            }
             let mut columns = self.add_select(&mut block, "window", groups)?;
+            let mut unshown = self.fallible_inputs(&[], &measures);
+            unshown.retain(|it| !keys.contains(it));
+            if !unshown.is_empty() {
+                // Reading the window too, it waits until a record has joined.
+                unshown.extend(columns.last().cloned());
+                block.conditions.extend(computes(unshown));
+            }
             let ids = window.calls.iter().map(|(id, _)| *id);
             block
                 .meanings

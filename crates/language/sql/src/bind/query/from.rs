@@ -145,7 +145,15 @@ impl Planner<'_> {
         preceding: &Scope,
     ) -> Result<Item, SqlError> {
         self.count_relation()?;
-        let windows = time_windows::as_subquery(factor)?;
+        let windows = time_windows::as_subquery_of_dates(factor, |rows, time| {
+            // A view has no other zone than UTC.
+            if self.is_for_view {
+                return Ok(false);
+            }
+            let (_, scope) = self.in_block(|planner| planner.from(&rows.from))?;
+            let time = crate::bind::Binder::new(&scope).scalar(time);
+            Ok(time.is_ok_and(|it| it.ty() == crate::Type::Date))
+        })?;
         match windows.as_ref().unwrap_or(factor) {
             TableFactor::Table {
                 name,

@@ -112,7 +112,13 @@ impl Planner<'_> {
             parts.moved.iter().any(|it| self.reads_scope(it, &scope)),
             "a subquery that reads the keys of grouping sets",
         )])?;
-        let operands = sets.iter().map(|set| parts.operand(select, set));
+        let can_fail = |at: &usize| {
+            let key = Binder::new(&scope).scalar(&parts.keys[*at].1);
+            crate::refinements::are_on() && key.is_ok_and(|it| it.can_fail())
+        };
+        let fallible =
+            Vec::from_iter((0..parts.keys.len()).filter(|at| self.is_for_view && can_fail(at)));
+        let operands = sets.iter().map(|set| parts.operand(select, set, &fallible));
         let union = syntax::union_all(operands)?;
         let SetExpr::Select(all) = *syntax::select_all(syntax::query_of(union))?.body else {
             return Err(SqlError::internal("a SELECT is not one"));
@@ -355,8 +361,9 @@ impl Parts<'_> {
         ))))
     }
 
-    /// `select`, grouped by one set.
-    fn operand(&self, select: &ast::Select, set: &[usize]) -> SetExpr {
+    /// `select`, grouped by one set. It also counts the `fallible` keys that the set lacks, so that a view
+    /// which skips a record does so in every set.
+    fn operand(&self, select: &ast::Select, set: &[usize], fallible: &[usize]) -> SetExpr {
         let number = |number: usize| Expr::value(ast::Value::Number(number.to_string(), false));
         let keys = (self.keys.iter().enumerate()).map(|(at, (_, key))| match set.contains(&at) {
             true => item(key.clone(), key_name(at)),
@@ -372,9 +379,25 @@ impl Parts<'_> {
         });
         let positions = Vec::from_iter(set.iter().map(|key| number(key + 1)));
         // With no key and no aggregate, only HAVING makes the rows one group.
-        let having = set
+        let always = set
             .is_empty()
             .then(|| Expr::value(ast::Value::Boolean(true)));
+        let binary = |left, op, right| Expr::BinaryOp {
+            left: Box::new(left),
+            op,
+            right: Box::new(right),
+        };
+        let lacking = fallible.iter().filter(|at| !set.contains(at));
+        let counted = lacking.map(|at| {
+            binary(
+                decimal_count(&self.keys[*at].1),
+                ast::BinaryOperator::GtEq,
+                number(0),
+            )
+        });
+        let having = counted
+            .reduce(|left, right| binary(left, ast::BinaryOperator::And, right))
+            .or(always);
         let filler = item(number(0), "#none".into());
         let mut projection = Vec::from_iter(keys.chain(measures));
         projection.extend(projection.is_empty().then_some(filler));
@@ -415,6 +438,12 @@ impl VisitorMut for Parts<'_> {
         }
         ControlFlow::Continue(())
     }
+}
+
+/// `count(value)::numeric`, which no join can overflow.
+fn decimal_count(value: &Expr) -> Expr {
+    let numeric = ast::DataType::Numeric(ast::ExactNumberInfo::None);
+    syntax::cast_as(syntax::call("count", &[value]), numeric)
 }
 
 fn key_name(index: usize) -> String {

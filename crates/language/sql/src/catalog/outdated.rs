@@ -1,0 +1,29 @@
+//! Finds the views that this build would compile differently.
+//!
+//! A stored view runs as it was compiled, so it keeps any mistake of the release that compiled it.
+
+use std::sync::Arc;
+
+use super::Catalog;
+use super::replace::Replace;
+use crate::View;
+
+/// The materialized views that statements have named: neither tables nor inner views.
+pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
+    let inner =
+        std::collections::BTreeSet::from_iter(catalog.views().flat_map(|it| it.inner_views()));
+    (catalog.views()).filter(move |it| !inner.contains(&it.name) && it.table().is_none())
+}
+
+/// Why the [named](named_views) `view` may not mean what its text does, if it may not.
+pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
+    let (stored, mut staged) = (catalog.with_inner_views(view), catalog.clone());
+    staged.remove(&stored.iter().map(|it| it.id).collect());
+    let again = skewproof_query::within_effort(|| staged.create_view_from(&view.sql, true));
+    let fresh = match again {
+        Ok(defined) => staged.with_inner_views(&defined.view?),
+        Err(error) => return Some(format!("its definition is now refused: {}", error.message)),
+    };
+    let plans = |family: &[Arc<View>]| Vec::from_iter(family.iter().map(|it| it.bare_plan(family)));
+    (plans(&stored) != plans(&fresh)).then(|| "its definition is now compiled differently".into())
+}

@@ -1,0 +1,16 @@
+# Stored views kept fixed mistakes, or could no longer be replaced
+
+**How it showed.** The journal admitted that an upgraded view keeps the wrong answers of the release that compiled it, and nothing said which views those are.
+An independent tester (a model) then found that fixes to the compiler kept four shapes of view from inheriting their own rows after an upgrade from 22415ca5.
+
+**The cause.** Views are stored compiled, and inheritance compares compiled expressions.
+
+**The fix.** `skewproof.outdated_views` and `skewproof upgrade` [compile each view again](../crates/language/sql/src/catalog/outdated.rs), and name those that differ.
+A replacement that cannot inherit, and whose input is trimmed, is tried once more [without the changes that alter no row](../crates/language/sql/src/refinements.rs).
+
+**The test.** [`test_released_plans.py`](../tests/upgrades/test_released_plans.py), on a cluster that 22415ca5 stored.
+
+**The cost.** A replacement that is about to be refused is compiled twice.
+
+**What remains.** The operator must replace the views that are named: nothing does so by itself. The list also has views whose rows are right.
+It lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).

@@ -1,0 +1,57 @@
+"""Under on_error = 'skip', a view has the rows that it would have without its failing records."""
+
+import itertools
+
+import pytest
+
+from support.harness import Cluster, patiently
+
+NAMES = (f"v{number}" for number in itertools.count())
+MATCHING = "FROM machines m WHERE m.id = r.machine::int"
+
+
+@pytest.fixture(scope="module", autouse=True)
+def requests(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE machines (id INT PRIMARY KEY); INSERT INTO machines VALUES (1), (2)")
+    cluster.sql("CREATE STREAM requests (id INT, machine TEXT); CREATE TABLE listed (id INT PRIMARY KEY, machine TEXT)")
+    for relation in "requests", "listed":
+        cluster.sql(f"INSERT INTO {relation} VALUES (1, '1'), (2, '6'), (3, 'oops'), (4, 'oops'), (5, NULL)")
+
+
+def check(cluster: Cluster, query: str, on_error: str, good: str) -> None:
+    expected = cluster.sql(query.format(f"(SELECT * FROM listed WHERE {good})"))
+    for relation in "requests", "listed":
+        name = next(NAMES)
+        cluster.sql(f"CREATE MATERIALIZED VIEW {name} WITH (on_error = '{on_error}') AS {query.format(relation)}")
+        found = patiently(lambda name=name: cluster.sql(f"SELECT * FROM {name}"))
+        assert sorted(map(repr, found)) == sorted(map(repr, expected)) != []
+
+
+@pytest.mark.parametrize(
+    "query, good",
+    [
+        (f"SELECT id FROM {{}} r WHERE NOT EXISTS (SELECT {MATCHING})", "id NOT IN (3, 4)"),
+        (f"SELECT id, (SELECT count(*) {MATCHING}) FROM {{}} r", "id NOT IN (3, 4)"),
+        (f"SELECT id FROM {{}} r WHERE id = 3 OR NOT EXISTS (SELECT {MATCHING})", "id <> 4"),
+        (f"SELECT id, n FROM {{}} r LEFT JOIN LATERAL (SELECT m.id AS n {MATCHING}) m ON true", "id NOT IN (3, 4)"),
+        ("SELECT count(*) FROM {} r GROUP BY ROLLUP (machine::int)", "id NOT IN (3, 4)"),
+        ("SELECT count(*) FROM {} r GROUP BY GROUPING SETS (machine::int, 9 / (id - 1))", "id IN (2, 5)"),
+        ("SELECT id, sum(machine::int) OVER (), count(*) OVER (PARTITION BY id > 2) FROM {} r", "id NOT IN (3, 4)"),
+    ],
+)
+def test_a_skipped_record_is_left_out_of_the_whole_view(cluster: Cluster, query: str, good: str) -> None:
+    check(cluster, query, "skip", good)
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        f"SELECT id FROM {{}} r WHERE id > 2 OR NOT EXISTS (SELECT {MATCHING})",
+        f"SELECT id, CASE WHEN id < 3 THEN (SELECT count(*) {MATCHING}) END FROM {{}} r",
+        "SELECT id, sum(machine::int) OVER () FROM {} r JOIN machines USING (id)",
+        "SELECT id, sum(machine::int) FILTER (WHERE id < 3) OVER () FROM {} r",
+        "SELECT count(*) FROM {} r JOIN machines USING (id) GROUP BY ROLLUP (machine::int)",
+    ],
+)
+def test_a_record_that_the_expression_never_sees_does_not_fail(cluster: Cluster, query: str) -> None:
+    check(cluster, query, "fail", "true")
