@@ -8,6 +8,8 @@
 
 **Fix.** The columns are compared as the write ends, before any commit.
 
+**Failed attempt.** At first the expected columns were forgotten when the statement ended, which a cancelled one never does. A second tester (a model) then had later writes refused.
+
 **Test.** [`test_changed_results.py`](../tests/clients/test_changed_results.py).
 
 **Cost.** One more comparison of column names for each such write.

@@ -314,6 +314,7 @@ impl Connection {
     async fn query(&mut self, sql: &str) -> Result<(), Failure> {
         report::statement_began(&self.registration, report::listed_text(sql));
         self.named.deallocate(Some(""));
+        self.session.expected = None;
         let mut commands = match Shaped::of(sql, &[]) {
             Some(shaped) if self.session.knows(&shaped) => {
                 VecDeque::from([Command::Familiar(shaped, Vec::new())])

@@ -543,9 +543,8 @@ impl Connection {
         // A Sync that comes before the rows of a COPY is ignored.
         self.session.is_last =
             self.socket.is_sync_next() && matches!(command, Command::Define(_) | Command::Write(_));
-        let outcome = values.apply_to(pin!(self.run(command))).await;
-        self.session.expected = None;
-        let (table, verb) = match outcome? {
+        let outcome = values.apply_to(pin!(self.run(command))).await?;
+        let (table, verb) = match outcome {
             Outcome::Rows(table) => (table, "SELECT"),
             Outcome::Fetched(table) => (table, "FETCH"),
             Outcome::Shown(table) => (table, "SHOW"),
