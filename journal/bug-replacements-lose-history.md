@@ -18,6 +18,7 @@ A view that does not inherit is logged with the deployments that it succeeds, an
 So the routers refuse its build, as they do for a complete view. Only a change of `history` starts a view again, with every inner view on the same streams.
 
 **What failed.** A first draft refused such statements at the gateway, from retentions and ages. That misses records that are dated ahead, and a trimming between the statement and the build.
+The first fix guarded only the streams that the old statement read itself. Another tester (a model) emptied a view by writing out its source, and by adding a subquery over another trimmed stream.
 
 **The tests.** [`test_random_replacements.py`](../tests/views/test_random_replacements.py) and [`test_starting_late_together.py`](../tests/views/test_starting_late_together.py).
 The latter had a case that demanded the silent restart. It now demands the refusal and the old rows.

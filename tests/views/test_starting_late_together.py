@@ -83,6 +83,20 @@ def test_a_view_is_not_started_again_unless_its_history_is_changed(cluster, prio
     assert after_one_more_order(cluster) == [(1, 50_000)]
 
 
+def test_nor_is_one_that_comes_to_read_another_trimmed_stream(cluster):
+    counts = "CREATE OR REPLACE MATERIALIZED VIEW {} " + RETAINED + " AS SELECT k, count(*) FROM {} GROUP BY k"
+    edits = {"inlined": ("listed", "visits"), "limited": ("visits", "visits WHERE k IN (SELECT k FROM orders)")}
+    cluster.sql(f"CREATE STREAM visits (k INT) {TRIMMED}; CREATE MATERIALIZED VIEW listed AS SELECT k FROM visits")
+    for name, (before, _) in edits.items():
+        cluster.sql(counts.format(name, before))
+    patiently(lambda: cluster.sql("INSERT INTO visits VALUES (1)"))
+    define(cluster)
+    for name, (_, after) in edits.items():
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            cluster.sql(counts.format(name, after))
+        cluster.await_rows(f"SELECT * FROM {name}", [(1, 1)])
+
+
 def test_a_view_that_started_late_cannot_become_complete(cluster):
     define(cluster)
     query = "SELECT k, count(*) FROM orders GROUP BY k ORDER BY 2 DESC LIMIT 10"

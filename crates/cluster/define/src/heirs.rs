@@ -14,7 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Deployment, ViewId};
-use skewproof_query::{Catalog, Fit, History, View};
+use skewproof_query::{Catalog, Fit, History, Stream, View};
 
 /// What the views of a replacement owe to old deployments. See [`skewproof_control::Definition`].
 #[derive(Default)]
@@ -53,7 +53,11 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Success
                 afresh.extend(tied.iter().map(|it| it.id).chain([new.id]));
             }
             (None, None) if history == History::Retained => {
-                rebuilt.extend(predecessors(state, next, *old, new).map(|it| (new.id, it)));
+                rebuilt.extend(
+                    predecessors(state, next, *old)
+                        .into_iter()
+                        .map(|it| (new.id, it)),
+                );
             }
             (None, _) => {}
         }
@@ -90,19 +94,15 @@ fn is_rebuildable(state: &ControlState, catalog: &Catalog, view: ViewId) -> bool
     (catalog.family_of(view).iter()).all(|it| state.check_rebuildable(it).is_ok())
 }
 
-/// What answers for the statement of the view `old`, and may have trimmed records of a stream that `new` reads.
-fn predecessors<'a>(
-    state: &'a ControlState,
-    catalog: &'a Catalog,
-    old: ViewId,
-    new: &View,
-) -> impl Iterator<Item = ViewId> + use<'a> {
-    let expiring = new.logged_streams().filter(|it| it.has_had_retention());
-    let expiring = BTreeSet::from_iter(expiring.map(|it| it.id));
-    (catalog.family_of(old).into_iter())
-        .filter_map(|it| Some(&state.donor(it.id)?.view))
-        .filter(move |view| view.logged_streams().any(|it| expiring.contains(&it.id)))
+/// What answers for the statement of the view `old`, or for a view that it reads, and may have trimmed records.
+fn predecessors(state: &ControlState, catalog: &Catalog, old: ViewId) -> BTreeSet<ViewId> {
+    let family = (catalog.family_of(old).into_iter()).filter_map(|it| state.donor(it.id));
+    let all = family.flat_map(|it| state.layout.all_sources(it).into_iter().chain([it]));
+    let may_be_trimmed = |it: &Stream| it.has_had_retention() && it.table.is_none();
+    (all.map(|it| &it.view))
+        .filter(|view| view.logged_streams().any(may_be_trimmed))
         .map(|view| view.id)
+        .collect()
 }
 
 /// Whether the view that has the name of `new` differs from it only in names and texts, and its id.
