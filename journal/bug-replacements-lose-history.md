@@ -25,3 +25,10 @@ The latter had a case that demanded the silent restart. It now demands the refus
 
 **The cost.** Starting a `'retained'` view again takes `DROP ... FORCE`. Shortening one of several ranges needs the log. Once input is trimmed, a further condition keeps the old count
 of failed records. Rows that 22415ca5 inherited wrongly stay wrong, and if it took a union's filter for a column, the heir must have had a checkpoint of its own before the upgrade.
+
+## What remains
+
+Testers (models) found these refusals, which lose nothing. No fix has been tried. [`test_known_issues_replacing.py`](../tests/known_issues/test_known_issues_replacing.py) shows them.
+
+- Some narrower views do not inherit. A ranked view must keep its limit and an alias its number of ranges. No condition may be added on a double, with `NOT IN`, or beside one that can fail.
+- After an `ALTER` of its stream, a copy of a shared view is taken for another template, because a template holds its streams as they were.

@@ -10,4 +10,4 @@
 
 **The cost.** A grouping set keeps one more count for each key that it lacks and that can fail. Beside a window whose argument can fail, each row also keeps that argument's columns. `skewproof.errors` lists such a record once more.
 
-**What remains.** By the code, a window with an order still sees a record that fails only in another window of its `SELECT`.
+**What remains.** A window with an order still sees a record that fails only in another window of its `SELECT`.
