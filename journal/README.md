@@ -331,6 +331,9 @@ These twelve explain most of the design. Read them in this order.
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [Concurrent updates lost acknowledged writes](bug-lost-updates.md)
+- [A transaction's names came to mean something else](bug-transactions-beside-alter.md)
+- [Statements that had been given up took effect later](bug-abandoned-commits.md)
+- [A dropped column shifted a plain view's values](bug-shifted-aliases.md)
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
 - [Three rare forms of input were misread](bug-rare-input.md)
 - [The Python producer took a redirect for success](bug-redirected-producer.md)

@@ -6,7 +6,7 @@
 
 **Cause.** Nothing followed the records of an interrupted commit, and a partition runs four appends at once.
 
-**Fix.** A task follows each commit's records until they are visible, and voids a failed append with an empty entry of the same id. The session's reads and commits wait for that, as do the gateway's other commits to that table. A channel's batches for an ordered table are appended in turn. A write through another gateway or over HTTP can still overtake an interrupted commit.
+**Fix.** A task follows each commit's records until they are visible, and voids a failed append with an empty entry of the same id. The session's reads and commits wait for that, as do the gateway's other commits to that table. A channel's batches for an ordered table are appended in turn. [A later page](bug-abandoned-commits.md) has what this missed.
 
 **Test.** `crates/storage/input/tests/appender.rs`, and `tests/tables/test_writes_beside_definitions.py`.
 

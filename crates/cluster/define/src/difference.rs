@@ -37,6 +37,15 @@ pub fn altered(before: &Catalog, after: &Catalog) -> Vec<(u64, Option<usize>)> {
     altered
 }
 
+/// See [`Defined::added`](skewproof_query::Defined::added).
+pub fn added(before: &Catalog, after: &Catalog) -> Vec<(u64, Option<usize>)> {
+    changed_streams(before, after)
+        .flat_map(|(old, new)| {
+            (old.slots_used()..new.slots_used()).map(|slot| (old.id, Some(slot)))
+        })
+        .collect()
+}
+
 /// Fails if a stream of bad records would gain or lose a column. Its topic's copier decides what it holds.
 pub fn check_rejects(before: &Catalog, after: &Catalog) -> Result<(), SqlError> {
     let shape = |it: &Stream| (it.columns.len(), it.slots_used());

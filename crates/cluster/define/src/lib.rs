@@ -43,6 +43,7 @@ pub fn try_as(
 ) -> Result<(Catalog, Definition, Defined), SqlError> {
     let (mut next, mut defined, succession) = try_keeping_rows(state, catalog, sql)?;
     difference::check_rejects(catalog, &next)?;
+    defined.added = difference::added(catalog, &next);
     defined.altered = difference::altered(catalog, &next);
     note_longer_retentions(state, catalog, &mut next);
     let change = catalog.change_to(&next);

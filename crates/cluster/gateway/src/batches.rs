@@ -87,6 +87,16 @@ impl Client {
         }
     }
 
+    /// Returns once the log has answered every definition that has joined a batch so far.
+    pub(crate) async fn until_batch_is_answered(&self) {
+        let (sender, answer) = oneshot::channel();
+        match &mut *self.0.batches.open.lock().await {
+            Some(batch) => batch.waiting.push(sender),
+            None => return,
+        }
+        let _ = answer.await;
+    }
+
     async fn new_batch(&self) -> Result<Batch, SqlError> {
         let (control, gateway) = (&self.0.control, &self.0.endpoint.node().name);
         // Turns end by the cluster's clock, which stands still while there is no leader.

@@ -137,6 +137,7 @@ impl Client {
                 if let Some((stream, start)) = defined.stream.as_ref().zip(start.clone()) {
                     definition.change.set_start(&stream.name, start);
                 }
+                submission.note_replacement(defined.replacement);
                 definition.premise = dropping::premise(&defined, &checked);
                 let droppable =
                     (definition.premise.iter()).try_for_each(|it| state.check_premise(it));

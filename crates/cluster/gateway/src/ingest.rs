@@ -109,6 +109,11 @@ impl Client {
         records: Records,
         in_turn: bool,
     ) -> Result<Submitted, Refusal> {
+        if let Some(commits) = self.unfinished_in(records.stream) {
+            Box::pin(commits.until_ended(self))
+                .await
+                .map_err(|it| Refusal::Overloaded(it.message))?;
+        }
         let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, in_turn);
         Ok(Submitted {
             is_confirmed: true,

@@ -113,7 +113,10 @@ struct Shared {
     markers: MarkerQueue,
     /// The same for saved records, whose markers are spaced out because they never stop coming.
     confirmations: MarkerQueue,
-    abandoned: transaction::Abandoned,
+    /// The writes that their commits no longer wait for.
+    abandoned: transaction::Writes,
+    /// Those of all commits, until they are in the log or void.
+    appending: transaction::Writes,
     /// The newest version that this gateway knows, and when it learnt of it.
     newest: Mutex<(Version, Instant)>,
     /// The same for the newest version that every worker has received.
@@ -214,7 +217,8 @@ impl Client {
             subscribers,
             topic_check: OnceLock::new(),
             find_owner: OnceLock::new(),
-            abandoned: transaction::Abandoned::default(),
+            abandoned: transaction::Writes::default(),
+            appending: transaction::Writes::default(),
         };
         let client = Self(Arc::new(shared));
         let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();

@@ -4,9 +4,9 @@
 //! only in success, in a refusal that the log itself has confirmed, or in [`OUTCOME_UNKNOWN`]. Any
 //! other error would invite a retry that counts twice.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
 
+use skewproof_net::lock;
 use skewproof_query::SqlError;
 
 /// The SQLSTATE of a statement that may have taken effect, wholly or in part.
@@ -15,22 +15,37 @@ pub const OUTCOME_UNKNOWN: &str = "08007";
 /// Whether a statement has handed anything to the log. Clones share the answer, so it outlives the
 /// future that runs the statement.
 #[derive(Clone, Default)]
-pub struct Submission(Arc<AtomicBool>);
+pub struct Submission(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    has_begun: bool,
+    replacement: Option<u64>,
+}
 
 impl Submission {
     /// Call this before the statement's first append.
     pub(crate) fn begin(&self) {
-        self.0.store(true, Ordering::SeqCst);
+        lock(&self.0).has_begun = true;
     }
 
     /// Call this if all that it has appended is known to have had no effect.
     pub(crate) fn withdraw(&self) {
-        self.0.store(false, Ordering::SeqCst);
+        lock(&self.0).has_begun = false;
     }
 
     /// Whether the statement has appended, or begun to.
     pub fn has_begun(&self) -> bool {
-        self.0.load(Ordering::SeqCst)
+        lock(&self.0).has_begun
+    }
+
+    /// Notes the id of the replacement that its latest definition would begin.
+    pub(crate) fn note_replacement(&self, id: Option<u64>) {
+        lock(&self.0).replacement = id;
+    }
+
+    pub(crate) fn replacement(&self) -> Option<u64> {
+        lock(&self.0).replacement
     }
 
     /// The error to report for a statement that was abandoned because of `reason`.

@@ -68,6 +68,9 @@ pub(crate) async fn run(
             writer.add(&batches)?;
             return outcome(statement, &write, &batches, count);
         };
+        if reading.version().is_some() {
+            Box::pin(writer.check_unaltered_since(reading.snapshot().await?)).await?;
+        }
         let is_guarded = write.depends_on_rows(reading.is_held());
         let since = match is_guarded && !draft.is_new_stream(&write.stream) {
             true => Some(Box::pin(reading.least_record_count(&write.stream)).await?),

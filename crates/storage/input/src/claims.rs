@@ -12,7 +12,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::entry::Entry;
-use crate::{Claim, Guard, Verdict, key_hashes};
+use crate::{Claim, Guard, Producer, Verdict, key_hashes};
 
 /// A claim holds others back for this long after it was last logged.
 const TURN_MICROS: u64 = 10_000_000;
@@ -23,9 +23,14 @@ const KEPT_ENTRIES: u32 = 4096;
 const MAX_CLAIMS: usize = 4096;
 const MAX_KEYS: usize = 2 * Claim::MAX_KEYS;
 
-/// The claims that a prefix of a partition leaves open, in the order of their turns.
+/// What the guards in a prefix of a partition say about its later entries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Claims(Vec<Open>);
+pub struct Claims {
+    /// In the order of their turns.
+    open: Vec<Open>,
+    /// The ids of the entries that are [void](Guard::Void). They are rare, and may land however late.
+    void: imbl::OrdSet<u64>,
+}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 struct Open {
@@ -56,11 +61,20 @@ pub(crate) struct Moment {
 impl Claims {
     /// Call this before each entry.
     pub(crate) fn age(&mut self, time_micros: i64) {
-        self.0.retain_mut(|it| {
+        self.open.retain_mut(|it| {
             it.entries_since = it.entries_since.saturating_add(1);
             it.entries_since <= KEPT_ENTRIES
                 || it.logged_micros.abs_diff(time_micros) <= KEPT_MICROS
         });
+    }
+
+    /// Whether this entry is void, or makes its id so.
+    pub(crate) fn note_void(&mut self, entry: &Entry) -> bool {
+        let first = entry.sections.first().and_then(|it| it.runs.first());
+        if first.is_some_and(|it| it.producer == Producer::Guarded(Guard::Void)) {
+            self.void.insert(entry.stamp.id);
+        }
+        self.void.contains(&entry.stamp.id)
     }
 
     /// Acts on a guard, and returns its verdict if it gets one of its own.
@@ -68,11 +82,11 @@ impl Claims {
         match *guard {
             Guard::Commit { since, claim } => {
                 let own = claim.and_then(|(id, _)| self.find(id));
-                let is_intact = (own.map(|own| &self.0[own]))
+                let is_intact = (own.map(|own| &self.open[own]))
                     .is_some_and(|it| it.is_intact && claim == Some((it.claim.id, it.round)));
                 let verdict = self.verdict(own, is_intact || at.records <= since, at);
                 if let (Some(own), Verdict::Unchanged) = (own, verdict) {
-                    self.0.remove(own);
+                    self.open.remove(own);
                 }
                 Some(verdict)
             }
@@ -81,10 +95,10 @@ impl Claims {
                 Some(self.verdict(Some(own), at.records <= claim.since, at))
             }
             Guard::Release(id) => {
-                self.0.retain(|it| it.claim.id != id);
+                self.open.retain(|it| it.claim.id != id);
                 None
             }
-            Guard::Continued => None,
+            Guard::Continued | Guard::Void => None,
         }
     }
 
@@ -92,22 +106,25 @@ impl Claims {
     pub(crate) fn notice(&mut self, keys: &mut SectionKeys, rows: Range<usize>) {
         let table = keys.entry.sections[keys.section].stream;
         let mut entered = None;
-        for open in (self.0.iter_mut()).filter(|it| it.table == table && it.is_intact) {
+        for open in (self.open.iter_mut()).filter(|it| it.table == table && it.is_intact) {
             let entered = entered.get_or_insert_with(|| keys.sorted(&open.claim.key_slots, &rows));
             open.is_intact = !open.claim.meets(entered.as_deref());
         }
     }
 
     fn find(&self, id: u64) -> Option<usize> {
-        self.0.iter().position(|it| it.claim.id == id)
+        self.open.iter().position(|it| it.claim.id == id)
     }
 
     /// A commit without a claim has not named its keys, so it is behind all the table's claims.
     fn verdict(&self, own: Option<usize>, is_unchanged: bool, at: Moment) -> Verdict {
-        let keys = own.and_then(|own| self.0[own].claim.keys.as_deref());
+        let keys = own.and_then(|own| self.open[own].claim.keys.as_deref());
         let is_ahead =
             |it: &Open| it.table == at.table && it.has_turn(at.time_micros) && it.claim.meets(keys);
-        match self.0[..own.unwrap_or(self.0.len())].iter().any(is_ahead) {
+        match self.open[..own.unwrap_or(self.open.len())]
+            .iter()
+            .any(is_ahead)
+        {
             true => Verdict::Behind,
             false if is_unchanged => Verdict::Unchanged,
             false => Verdict::InDoubt,
@@ -125,20 +142,20 @@ impl Claims {
             is_intact: true,
         };
         if let Some(own) = self.find(claim.id) {
-            if self.0[own].has_turn(at.time_micros) {
-                self.0[own] = open;
+            if self.open[own].has_turn(at.time_micros) {
+                self.open[own] = open;
                 return own;
             }
-            self.0.remove(own);
+            self.open.remove(own);
         }
-        self.0.push(open);
+        self.open.push(open);
         let keys = |it: &Open| it.claim.keys.as_ref().map_or(0, Vec::len);
-        while self.0.len() > MAX_CLAIMS
-            || (self.0.len() > 1 && self.0.iter().map(keys).sum::<usize>() > MAX_KEYS)
+        while self.open.len() > MAX_CLAIMS
+            || (self.open.len() > 1 && self.open.iter().map(keys).sum::<usize>() > MAX_KEYS)
         {
-            self.0.remove(0);
+            self.open.remove(0);
         }
-        self.0.len() - 1
+        self.open.len() - 1
     }
 }
 

@@ -27,6 +27,8 @@ pub enum Guard {
     Claim(Arc<Claim>, u32),
     /// Ends the claim with this id. It has no records.
     Release(u64),
+    /// Makes every later entry with this one's id a repeat. It has no records.
+    Void,
 }
 
 /// Asks readers to notice records of some keys, and to have other commits of those keys wait.

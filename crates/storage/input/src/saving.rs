@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use tokio::sync::oneshot;
 
-use crate::{Malformed, Producer, Receipt, Records, Refusal, Stamp, pack_stamped};
+use crate::{Guard, Malformed, Producer, Receipt, Records, Refusal, Stamp, pack_stamped};
 
 /// An outcome, and the append that failed if that is why it is unknown.
 pub(crate) type Answer = (Result<Receipt, Refusal>, Option<Doubt>);
@@ -34,7 +34,10 @@ impl Doubt {
     /// An entry with the same id and no records. If the failed one comes after it in the partition, the
     /// duplicate filter takes that for a repeat, and discards its unnumbered records.
     pub fn voiding_entry(&self) -> Result<Bytes, Malformed> {
-        pack_stamped(&[Records::none(self.stream, Producer::ALL)], self.stamp)
+        pack_stamped(
+            &[Records::none(self.stream, Producer::Guarded(Guard::Void))],
+            self.stamp,
+        )
     }
 }
 

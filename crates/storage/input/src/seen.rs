@@ -76,8 +76,8 @@ impl Seen {
         let entry = Entry::open(entry)?;
         claims.age(entry.stamp.time_micros);
         let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
-        let is_repeat =
-            runs.any(|run| run.producer.is_unnumbered()) && self.note_entry(entry.stamp.id);
+        let is_repeat = runs.any(|run| run.producer.is_unnumbered())
+            && (self.note_entry(entry.stamp.id) | claims.note_void(&entry));
         let mut verdicts = BTreeMap::new();
         let note = |at: usize| {
             let stream = self.streams.entry(entry.sections[at].stream).or_default();

@@ -124,3 +124,15 @@ fn equal_doubles_are_one_key() {
     assert_eq!((hashes[0], hashes[2]), (hashes[1], hashes[3]));
     assert_ne!(hashes[0], hashes[2]);
 }
+
+#[test]
+fn a_void_entry_stays_out_however_late_it_lands() -> anyhow::Result<()> {
+    let mut partition = Partition::default();
+    partition.log(Records::none(TABLE, Producer::Guarded(Guard::Void)))?;
+    for _ in 0..5000 {
+        assert!(partition.log(put(0, Producer::ALL)?)?);
+    }
+    partition.entries = 0;
+    assert!(!partition.log(put(1, Producer::ALL)?)?);
+    Ok(())
+}

@@ -16,7 +16,8 @@ use tokio::time::{Instant, sleep};
 
 use super::conflicts::Condition;
 use super::order::{Step, in_order};
-use super::unfinished::Underway;
+use super::unfinished::{InLine, Underway};
+use super::written::Written;
 use super::{Changes, Held, Targets, Turns, UNSAVED, unsaved};
 use crate::ingest::Deletions;
 use crate::submission::outcome_unknown;
@@ -30,6 +31,8 @@ struct Commit<'a> {
     /// By the ids of their tables.
     conditions: BTreeMap<u64, Condition>,
     turns: &'a mut Turns,
+    /// For its next records.
+    in_line: Option<InLine>,
     /// What those steps have created.
     created: Targets,
     /// Of the records that are saved, and that reads may not see yet.
@@ -39,7 +42,7 @@ struct Commit<'a> {
 impl Changes {
     /// Runs one definition that is a whole transaction, and so need not be held. Returns its tag.
     pub async fn define_now(&self, sql: &str, submission: &Submission) -> Result<String, SqlError> {
-        let defining = (self.0.client).define_as(self.0.author.clone(), sql, None, submission);
+        let defining = self.define_and_follow(sql, None, submission);
         Ok(Box::pin(defining).await?.tag)
     }
 
@@ -52,6 +55,7 @@ impl Changes {
         if let Some(earlier) = self.unfinished() {
             earlier.until_ended(&self.0.client).await.map_err(unsaved)?;
         }
+        let in_line = self.line_up()?;
         Box::pin(self.check_steps()).await?;
         let Held {
             definitions,
@@ -80,6 +84,7 @@ impl Changes {
         let mut commit = Commit {
             conditions,
             turns,
+            in_line,
             changes: self,
             submission,
             steps_taken: 0,
@@ -92,6 +97,15 @@ impl Changes {
         }
         drop(memory);
         commit.until_visible().await
+    }
+
+    /// Takes the place of a commit of one step at once. Any other might hold it for as long as a view is built.
+    fn line_up(&self) -> Result<Option<InLine>, SqlError> {
+        let held = self.held()?;
+        Ok(match (&held.definitions[..], &held.written[..]) {
+            ([], [only]) => Some(self.0.client.line_up(only.stream.id)),
+            _ => None,
+        })
     }
 
     /// Fails if a step is known to be impossible, so that none is taken. Records that are the only step
@@ -129,37 +143,46 @@ impl Commit<'_> {
         self.until_visible().await?;
         match step {
             Step::Define(definition) => {
-                let (client, author) = (self.client(), self.changes.0.author.clone());
                 let (sql, targets) = (&definition.sql, &definition.targets | &self.created);
-                let defining = client.define_as(author, sql, Some(&targets), self.submission);
+                let defining = self
+                    .changes
+                    .define_and_follow(sql, Some(&targets), self.submission);
                 let defined = Box::pin(defining).await?;
-                self.created
-                    .extend(defined.new_ids.into_iter().map(|id| (id, None)));
+                self.created.extend(
+                    defined
+                        .new_ids
+                        .into_iter()
+                        .map(|id| (id, None))
+                        .chain(defined.added),
+                );
             }
             Step::Save(written) => {
-                let catalog = match written.extent.place.after_definitions {
-                    0 => self.client().catalog(),
-                    _ => self.client().fresh_catalog().await?,
-                };
+                let client = &self.changes.0.client;
+                let catalog = client.fresh_catalog().await.map_err(unsaved)?;
                 let stream = written.target(&catalog)?;
-                if let Some(earlier) = self.client().unfinished_in(stream) {
-                    earlier.until_ended(self.client()).await.map_err(unsaved)?;
+                let in_line = self
+                    .in_line
+                    .get_or_insert_with(|| client.line_up(stream.id));
+                let is_ordered = stream.table.as_ref().is_some_and(|it| it.is_ordered());
+                let ahead = in_line.ahead.take().filter(|_| is_ordered);
+                for earlier in ahead.into_iter().chain(client.unfinished_in(stream.id)) {
+                    earlier.until_ended(client).await.map_err(unsaved)?;
                 }
                 let stream = stream.id;
                 let is_large = written.extent.bytes > MAX_RECORDS_BYTES;
-                let batches = written.into_batches()?;
+                let batches = written.settled_batches()?;
                 if batches.is_empty() {
                     return Ok(());
                 }
                 let may_wait = is_large || self.steps_taken > 0;
                 self.receipt = Some(match self.conditions.remove(&stream) {
                     Some(condition) => {
-                        Box::pin(self.save_if(&condition, batches, may_wait)).await?
+                        Box::pin(self.save_if(&written, &condition, batches, may_wait)).await?
                     }
                     None => {
                         let records =
                             requests(stream, self.client().unnumbered_producer(), batches);
-                        self.save(&records, may_wait).await.map_err(refused)?
+                        self.save(&written, &records, may_wait).await?
                     }
                 });
             }
@@ -171,6 +194,7 @@ impl Commit<'_> {
     /// Sends the records until routers let them in, or `condition` is found false.
     async fn save_if(
         &mut self,
+        written: &Written,
         condition: &Condition,
         batches: Vec<RecordBatch>,
         may_wait: bool,
@@ -179,7 +203,7 @@ impl Commit<'_> {
         let mut records = requests(table, Producer::Guarded(Guard::Continued), batches);
         loop {
             records[0].producer = Producer::Guarded(self.turns.guard(condition).await);
-            let (receipt, underway) = self.save(&records, may_wait).await.map_err(refused)?;
+            let (receipt, underway) = self.save(written, &records, may_wait).await?;
             if client.verdict(receipt).await.map_err(outcome_unknown)? == Verdict::Unchanged {
                 self.turns.finish(table);
                 return Ok((receipt, underway));
@@ -195,16 +219,27 @@ impl Commit<'_> {
     /// Overload refuses a few records at once. Many wait a while, since they are costly to send again,
     /// and the cause is often the statement before. So do those that others have gone ahead of.
     async fn save(
-        &self,
+        &mut self,
+        written: &Written,
         records: &[Records],
         may_wait: bool,
-    ) -> Result<(Receipt, Underway), Refusal> {
+    ) -> Result<(Receipt, Underway), SqlError> {
         let patience = Patience::new();
-        self.submission.begin();
         loop {
-            match self.changes.save_and_follow(records.to_vec()).await {
+            // The names may have passed to others during any wait.
+            let stream = written.target(&self.client().catalog())?.id;
+            let in_line = self
+                .in_line
+                .take()
+                .unwrap_or_else(|| self.client().line_up(stream));
+            self.submission.begin();
+            match self
+                .changes
+                .save_and_follow(records.to_vec(), in_line)
+                .await
+            {
                 Err(Refusal::Overloaded(_)) if may_wait && patience.wait().await => {}
-                outcome => return outcome,
+                outcome => return outcome.map_err(refused),
             }
         }
     }

@@ -10,7 +10,7 @@ use skewproof_control::{ControlState, Owners};
 use skewproof_define::try_as;
 use skewproof_query::{Catalog, Defined, SqlError, Stream, View};
 
-use super::{Changes, unsaved};
+use super::{Changes, altered_meanwhile, unsaved};
 use crate::{Marker, Snapshot};
 
 /// About the memory of a compiled definition: so much, and so much more for each byte of its text.
@@ -26,7 +26,7 @@ pub(super) struct Definition {
     /// What it dropped or altered in the cluster's catalog when its client sent it. It may never
     /// harm anything else, such as a table or a column that has taken the same name since.
     pub targets: Targets,
-    /// The names of the streams, tables and views that it drops, renames or replaces, be they the
+    /// The names of the streams, tables and views that it drops, alters or replaces, be they the
     /// transaction's own. A table that gains or loses a column is replaced.
     pub ended: BTreeSet<String>,
     /// About the memory of this one and all those before it.
@@ -55,6 +55,11 @@ impl Draft {
     /// The streams and views, as they would be after a commit.
     pub fn catalog(&self) -> &Arc<Catalog> {
         &self.tried.catalog
+    }
+
+    /// The cluster's catalog, without the transaction's definitions.
+    pub(super) fn base(&self) -> &Arc<Catalog> {
+        &self.tried.base
     }
 
     /// Whether the transaction has created or replaced `view`, so that no worker holds it.
@@ -127,7 +132,7 @@ impl Changes {
         let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
         held.definitions.push(Arc::new(Definition {
             targets: targets_in(&tried.base, &defined),
-            ended: names_ended(&before, &tried.catalog),
+            ended: names_ended(&before, &tried.catalog, &defined),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
         }));
@@ -156,7 +161,8 @@ impl Changes {
         self.draft(&state).await
     }
 
-    /// Fails if the definitions no longer apply to the catalog of `state`.
+    /// Fails if the definitions no longer apply to the catalog of `state`, or if another session has renamed
+    /// a relation that the transaction has written to or copied from.
     pub(super) async fn draft(&self, state: &ControlState) -> Result<Draft, SqlError> {
         let kept = self.held()?.tried.clone();
         let kept = kept.filter(|it| Arc::ptr_eq(&it.base, &state.catalog));
@@ -175,6 +181,10 @@ impl Changes {
         }
         let held = self.held()?;
         let written = (held.written.iter()).filter(|it| it.has_records());
+        let mut ids = written.clone().flat_map(|it| &it.ids);
+        if let Some((name, _)) = ids.find(|(name, id)| is_renamed(&tried.base, name, **id)) {
+            return Err(altered_meanwhile(name));
+        }
         Ok(Draft {
             written: written.map(|it| it.stream.name.clone()).collect(),
             tried,
@@ -239,7 +249,10 @@ pub(crate) fn check_targets(
 
 fn targets_in(base: &Catalog, defined: &Defined) -> Targets {
     let dropped = dropped_from(base, defined).into_iter().map(|id| (id, None));
-    let altered = defined.altered.iter().filter(|(id, _)| *id <= base.last_id);
+    let is_stored = |(id, slot): &&(u64, Option<usize>)| {
+        (base.streams()).any(|it| it.id == *id && *slot < Some(it.slots_used()))
+    };
+    let altered = defined.altered.iter().filter(is_stored);
     dropped.chain(altered.copied()).collect()
 }
 
@@ -252,10 +265,23 @@ fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
     ids.filter(|id| defined.dropped.contains(id)).collect()
 }
 
+/// The id of the stream, table or materialized view of this name.
+pub(super) fn id_of(catalog: &Catalog, name: &str) -> Option<u64> {
+    (catalog.stream(name).map(|it| it.id)).or_else(|| catalog.view(name).map(|it| it.id))
+}
+
+fn is_renamed(catalog: &Catalog, name: &str, id: u64) -> bool {
+    id_of(catalog, name) != Some(id)
+        && (catalog.streams().any(|it| it.id == id) || catalog.views().any(|it| it.id == id))
+}
+
 /// The names that no longer stand for what they did `before`.
-fn names_ended(before: &Catalog, after: &Catalog) -> BTreeSet<String> {
+fn names_ended(before: &Catalog, after: &Catalog, defined: &Defined) -> BTreeSet<String> {
+    let is_altered = |id| defined.altered.iter().any(|it| it.0 == id);
     let streams = (before.streams())
-        .filter(|old| after.stream(&old.name).is_none_or(|it| it.id != old.id))
+        .filter(|old| {
+            is_altered(old.id) || after.stream(&old.name).is_none_or(|it| it.id != old.id)
+        })
         .map(|it| &it.name);
     let views = (before.views())
         .filter(|old| after.view(&old.name).is_none_or(|it| it.id != old.id))

@@ -33,8 +33,8 @@ use self::draft::{Definition, Tried};
 pub(crate) use self::draft::{Targets, check_targets};
 pub use self::own_rows::{OwnRecord, OwnRows};
 pub use self::turns::Turns;
-pub(crate) use self::unfinished::Abandoned;
 pub use self::unfinished::Unfinished;
+pub(crate) use self::unfinished::Writes;
 pub use self::writer::Writer;
 use self::written::{Extent, Written};
 use crate::Client;
@@ -51,7 +51,7 @@ struct Shared {
     /// `None` stands for an administrator.
     author: Option<Owner>,
     held: Mutex<Held>,
-    abandoned: Abandoned,
+    abandoned: Writes,
 }
 
 #[derive(Default)]
@@ -95,7 +95,7 @@ impl Client {
             user: user.to_owned(),
             author,
             held: Mutex::default(),
-            abandoned: Abandoned::default(),
+            abandoned: Writes::default(),
         }))
     }
 }
@@ -188,6 +188,11 @@ impl Held {
         let mut written = self.written.iter_mut();
         written.find(|it| !it.extent.is_dropped && it.stream.name == name)
     }
+}
+
+fn altered_meanwhile(name: &str) -> SqlError {
+    let why = format!("another session has altered \"{name}\" meanwhile");
+    unsaved(SqlError::new("40001", why))
 }
 
 fn unsaved(error: SqlError) -> SqlError {

@@ -6,12 +6,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_query::{SqlError, Stream, View};
+use skewproof_query::{Catalog, SqlError, Stream, View};
 use skewproof_serve::Account;
 
 use super::conflicts::{Basis, RowsRead};
+use super::draft::id_of;
 use super::written::{Place, Source, Written};
-use super::{Changes, Draft, unsaved};
+use super::{Changes, Draft, altered_meanwhile, unsaved};
+use crate::Snapshot;
 
 /// The writes of one statement to one stream.
 pub struct Writer {
@@ -21,6 +23,8 @@ pub struct Writer {
     place: Place,
     /// The names of the relations that the statement's rows come from.
     read: BTreeSet<String>,
+    /// The cluster's catalog when the statement began.
+    base: Arc<Catalog>,
 }
 
 impl Changes {
@@ -30,7 +34,11 @@ impl Changes {
         let fresh = Written::new(stream.clone(), draft.is_new_stream(stream));
         match held.written_to(&stream.name) {
             Some(earlier) if earlier.extent.records == 0 => *earlier = fresh,
-            Some(earlier) => drop(earlier.unaltered_target(draft.catalog())?),
+            Some(earlier) => {
+                earlier.unaltered_target(draft.catalog())?;
+                // IF NOT EXISTS may now have found another session's table, whose rows this statement can read.
+                (earlier.stream, earlier.is_new) = (fresh.stream, fresh.is_new);
+            }
             None => held.written.push(fresh),
         }
         let place = Place {
@@ -41,6 +49,7 @@ impl Changes {
         Ok(Writer {
             place,
             read: BTreeSet::new(),
+            base: draft.base().clone(),
             changes: self.clone(),
             stream: stream.clone(),
             account: self.claim(&mut held).account().clone(),
@@ -78,6 +87,18 @@ impl Writer {
         written.unaltered_target(draft.catalog()).map(drop)
     }
 
+    /// Fails if the stream has other columns at the version that the transaction holds, and so reads.
+    pub async fn check_unaltered_since(&self, held: &Snapshot) -> Result<(), SqlError> {
+        let (then, own) = (self.changes.draft_at(held).await?, &self.stream);
+        let differs = |it: &Arc<Stream>| {
+            it.schema() != own.schema() || (it.id != own.id && !then.is_new_stream(it))
+        };
+        match then.catalog().stream(&own.name).is_some_and(differs) {
+            true => Err(altered_meanwhile(&own.name)),
+            false => Ok(()),
+        }
+    }
+
     /// Adds the records of an INSERT or a COPY after those that it has. Nothing is saved yet.
     pub fn add(&self, batches: &[RecordBatch]) -> Result<(), SqlError> {
         self.append(batches, false)
@@ -113,6 +134,11 @@ impl Writer {
             let has_key = (self.stream.table.as_ref()).is_some_and(|it| !it.key.is_empty());
             if destroys_rows || has_key {
                 written.extent.last_harm = Some(self.place);
+            }
+            for name in self.read.iter().chain([&self.stream.name]) {
+                written
+                    .ids
+                    .extend(id_of(&self.base, name).map(|id| (name.clone(), id)));
             }
             let read_at = self.place;
             written.copy_from(

@@ -16,7 +16,7 @@ use skewproof_query::{Catalog, Row, SqlError, Stream, Value};
 use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
 
 use super::conflicts::Basis;
-use super::{OwnRows, unsaved};
+use super::{OwnRows, altered_meanwhile, unsaved};
 
 /// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
 const SLICE_BYTES: usize = 2 << 20;
@@ -39,6 +39,8 @@ pub(super) struct Written {
     unmerged: usize,
     /// The other relations whose rows it has been given.
     pub sources: Vec<Source>,
+    /// The ids that its name and theirs had in the cluster's catalog.
+    pub ids: BTreeMap<String, u64>,
     pub extent: Extent,
     /// What its UPDATEs and DELETEs have read, in the order of their records.
     pub bases: Vec<Arc<Basis>>,
@@ -94,6 +96,7 @@ impl Written {
             batches: Vec::new(),
             unmerged: 0,
             sources: Vec::new(),
+            ids: BTreeMap::new(),
             extent: Extent::default(),
             own_rows: None,
             bases: Vec::new(),
@@ -130,7 +133,7 @@ impl Written {
             return Ok(true);
         };
         let mut deleted = BTreeSet::new();
-        for batch in settle(&self.stream, self.batches.clone())?.iter().rev() {
+        for batch in self.settled_batches()?.iter().rev() {
             let flags = batch.column(table.deleted_column()).as_boolean();
             for (row, is_deletion) in flags.iter().enumerate().rev() {
                 let value = |column: &usize| Value::from_array(batch.column(*column), row);
@@ -214,8 +217,7 @@ impl Written {
     pub fn unaltered_target<'a>(&self, catalog: &'a Catalog) -> Result<&'a Arc<Stream>, SqlError> {
         let stream = self.target(catalog)?;
         if stream.schema() != self.stream.schema() {
-            let why = format!("another session has altered \"{}\" meanwhile", stream.name);
-            return Err(unsaved(SqlError::new("40001", why)));
+            return Err(altered_meanwhile(&stream.name));
         }
         Ok(stream)
     }
@@ -285,8 +287,8 @@ impl Written {
     }
 
     /// The records to save. None of them has a provisional id, and no batch is empty.
-    pub fn into_batches(self) -> Result<Vec<RecordBatch>, SqlError> {
-        settle(&self.stream, self.batches)
+    pub fn settled_batches(&self) -> Result<Vec<RecordBatch>, SqlError> {
+        settle(&self.stream, self.batches.clone())
     }
 }
 

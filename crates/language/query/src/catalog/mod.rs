@@ -66,6 +66,8 @@ pub struct Defined {
     /// The ids of the streams that it renamed or gave another retention and, with their slots, of those
     /// whose columns it dropped or renamed.
     pub altered: Vec<(u64, Option<usize>)>,
+    /// The same for the columns that it added.
+    pub added: Vec<(u64, Option<usize>)>,
     /// The dropped views that may go only if they could be built again.
     pub unforced: Vec<Arc<View>>,
     /// The views that go with a stream or a table, unless it was forced. They too may be the only record

@@ -4,6 +4,9 @@
 //! is replaced, and users copy it. So a use of a renamed relation gets the new name, under its old one as an
 //! alias. If the columns change, and the text could notice, the use is *pinned*: it becomes a subquery
 //! that lists the columns which the relation had, under the names that they had.
+//!
+//! A pin never leaves out a column that a list of aliases names by position, since the next would take its
+//! place. The view then still uses that column, so it cannot be dropped.
 
 use std::ops::ControlFlow;
 
@@ -147,8 +150,9 @@ impl Rewriting<'_> {
                 && (self.hidden_by == 0 || name.0.len() > 1))
     }
 
-    /// Brings `query` up to date if it has the form of a pin, so that pins do not pile up.
-    fn update_pin(&self, query: &mut ast::Query) -> Option<()> {
+    /// Brings `query` up to date if it has the form of a pin, so that pins do not pile up. Its first
+    /// `aliased` columns are named by their positions.
+    fn update_pin(&self, query: &mut ast::Query, aliased: usize) -> Option<()> {
         let (pin, text) = (self.pin?, query.to_string());
         let SetExpr::Select(select) = &mut *query.body else {
             return None;
@@ -177,6 +181,7 @@ impl Rewriting<'_> {
                 }
                 None => return None,
             };
+            let now = now.or((items.len() < aliased).then_some(expr));
             items.extend(now.map(|expr| item(expr, &name)));
         }
         select.projection = items;
@@ -208,8 +213,12 @@ impl VisitorMut for Rewriting<'_> {
         if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
             *factor = windows;
         }
-        if let TableFactor::Derived { subquery, .. } = factor {
-            self.is_in_pin = self.update_pin(subquery).is_some();
+        if let TableFactor::Derived {
+            subquery, alias, ..
+        } = factor
+        {
+            let aliased = alias.as_ref().map_or(0, |it| it.columns.len());
+            self.is_in_pin = self.update_pin(subquery, aliased).is_some();
         }
         ControlFlow::Continue(())
     }
@@ -228,9 +237,11 @@ impl VisitorMut for Rewriting<'_> {
                 columns: Vec::new(),
             });
             if let Some(pin) = self.pin {
-                let items = pin
-                    .iter()
-                    .filter_map(|(name, now)| Some(item(now.as_ref()?, name)));
+                let items = pin.iter().enumerate().filter_map(|(at, (name, now))| {
+                    let kept =
+                        (at < alias.columns.len()).then(|| ast::Expr::Identifier(quoted(name)));
+                    Some(item(now.as_ref().or(kept.as_ref())?, name))
+                });
                 let mut select =
                     syntax::select_from(name.clone()).unwrap_or_else(|error| crate::abandon(error));
                 select.projection = items.collect();
