@@ -334,6 +334,7 @@ These twelve explain most of the design. Read them in this order.
 - [A transaction's names came to mean something else](bug-transactions-beside-alter.md)
 - [Statements that had been given up took effect later](bug-abandoned-commits.md)
 - [A dropped column shifted a plain view's values](bug-shifted-aliases.md)
+- [An ALTER that had taken effect said that it had failed](bug-forgotten-outcome.md)
 - [The producers changed or gave up on good records](bug-producers-good-records.md)
 - [Three rare forms of input were misread](bug-rare-input.md)
 - [The Python producer took a redirect for success](bug-redirected-producer.md)

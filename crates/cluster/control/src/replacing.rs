@@ -35,6 +35,20 @@ impl Replacing {
 }
 
 impl ControlState {
+    /// The id of the replacement whose outcome was the last to be noted.
+    pub fn last_replacement_ended(&self) -> Option<ViewId> {
+        self.replacing.outcomes.back().map(|it| it.0)
+    }
+
+    /// Whether the outcome of the replacement `id`, which began after `earlier` had ended, may be forgotten.
+    pub fn may_have_forgotten(&self, id: ViewId, earlier: Option<ViewId>) -> bool {
+        let outcomes = &self.replacing.outcomes;
+        outcomes.len() >= OUTCOMES_KEPT
+            && outcomes
+                .iter()
+                .all(|it| it.0 != id && Some(it.0) != earlier)
+    }
+
     /// What has become of the replacement with this id, or `None` while it is being built.
     pub fn replacement_outcome(&self, id: ViewId) -> Option<Result<(), SqlError>> {
         if self.catalog.replacements().iter().any(|it| it.id() == id) {
@@ -161,4 +175,21 @@ fn outlived_inputs(view: &View) -> impl Iterator<Item = (&Stream, i64)> {
         let is_covered = ranges.any(|range| range.step.saturating_sub(range.shift) <= retention);
         (!is_covered).then_some((&**input.stream, retention))
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_forgotten_outcome_is_not_taken_for_a_cancellation() {
+        let mut state = ControlState::default();
+        assert!(!state.may_have_forgotten(2, None));
+        for id in 1..=OUTCOMES_KEPT as ViewId + 2 {
+            push_bounded(&mut state.replacing.outcomes, (id, None), OUTCOMES_KEPT);
+        }
+        assert!(state.may_have_forgotten(2, Some(1)));
+        assert!(!state.may_have_forgotten(3, Some(1)));
+        assert!(!state.may_have_forgotten(1000, Some(3)));
+    }
 }

@@ -8,7 +8,7 @@ use skewproof_query::{Defined, SqlError, View, quote_identifier};
 use tokio::time::Instant;
 
 use crate::submission::outcome_unknown;
-use crate::{Client, Submission, dropping, halted, readable, transaction};
+use crate::{Client, Submission, dropping, halted, readable, transaction, unavailable};
 
 impl Client {
     /// Says how to find the owner that `OWNER TO` names. `None` stands for an administrator.
@@ -41,12 +41,21 @@ impl Client {
         targets: Option<&transaction::Targets>,
         submission: &Submission,
     ) -> Result<Defined, SqlError> {
+        let earlier = self.0.control.state().last_replacement_ended();
         let defined = self
             .log_statement(author.as_ref(), sql, targets, submission)
             .await?;
         if let Some(id) = defined.replacement {
             let state = self.until_logged(|state| state.replacement_outcome(id).is_some());
-            state.await?.replacement_outcome(id).transpose()?;
+            let state = state.await?;
+            match state.replacement_outcome(id).transpose() {
+                Err(_) if state.may_have_forgotten(id, earlier) => {
+                    return Err(outcome_unknown(unavailable(
+                        "this gateway has missed how it ended",
+                    )));
+                }
+                outcome => outcome?,
+            };
         }
         if let Some(view) = defined.view.as_ref().or(defined.resumed.as_ref()) {
             self.until_built(view, defined.view.is_some()).await?;
