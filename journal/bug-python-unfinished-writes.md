@@ -8,7 +8,7 @@ Found by an independent tester (a model).
 
 **Fix.** `send` queues its records before it passes an interrupt on, batches own their bytes, and a record must be a mapping. Records stay pending after any attempt that was sent and not answered. The patience bounds each attempt, down to 10 s.
 
-The first fix read the source again after any error, which queued a part of it, as a second tester (a model) found. A source is now read once, and only an interrupt queues anything.
+The first fix read the source again after any error, which queued a part of it, as a second tester (a model) found. A source is now read once, and only an interrupt queues anything. Reading on after an interrupt inside the source then lost one record, as a third tester (a model) found. That case queues nothing, and logs a warning.
 
 **Test.** `test_python_client.py` has a test for each. The tester's five scripts failed before and pass now.
 

@@ -68,14 +68,20 @@ class Taken:
         is_whole = isinstance(source, Mapping | Sequence) or hasattr(source, "iloc") or hasattr(source, "__arrow_c_stream__")
         self._items: list[Any] | None = None if is_whole and not self._is_reader else []
         self._rest = iter(() if self._items is None else source)
+        self.is_intact = True
+        """False while the source runs. An interrupt there may have cost a record."""
 
     def take_all(self) -> None:
         """After an interrupt, it goes on with whatever the source still gives."""
         if self._items is not None:
-            # A source may fill one dictionary again and again.
+            self.is_intact = False
             for item in self._rest:
                 self._items.append(item)
+                self.is_intact = True
+                # A source may fill one dictionary again and again.
                 self._items[-1] = item if self._is_reader else Encoded(line(item))
+                self.is_intact = False
+            self.is_intact = True
 
     def batches(self) -> list[Batch]:
         if self._is_reader:

@@ -14,7 +14,7 @@ import weakref
 from urllib.parse import quote, urlencode
 
 from skewproof.bodies import STAND_IN, Batch, Records, Taken
-from skewproof.gateways import Gateways, Rejected
+from skewproof.gateways import Gateways, Rejected, log
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,7 +49,7 @@ class Producer:
 
         After `Rejected`, those before `sequence` are saved, and the others are dropped unless they are `pending`.
         After `Unavailable` or an interrupt they are pending, and `flush` or the next `send` goes on with them.
-        If their source fails, or one cannot be encoded, none is saved or pending.
+        If their source fails or is interrupted, or one cannot be encoded, none is saved or pending.
         """
         is_queued, taken = False, Taken(records)
         try:
@@ -60,10 +60,14 @@ class Producer:
                 is_queued = True
                 return self._flush(visible)
         except BaseException as error:
-            if not (is_queued or isinstance(error, Exception)):
-                taken.take_all()
-                with self._turn:
-                    self._pending += taken.batches()
+            if is_queued or isinstance(error, Exception):
+                raise
+            if not taken.is_intact:
+                log.warning("send was interrupted inside its source, so none of those records is saved or pending")
+                raise
+            taken.take_all()
+            with self._turn:
+                self._pending += taken.batches()
             raise
 
     def flush(self, *, visible: bool = False) -> Saved:

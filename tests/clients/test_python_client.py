@@ -230,3 +230,15 @@ def test_nested_values_of_one_shape_stay_nested_and_missing_ones_are_null() -> N
     assert sent(*(pd.Series([it]).to_numpy() for it in ({"a": 1}, {"b": 2}))) == ['[{"a":1}]', '[{"b":2}]']
     with pytest.raises(TypeError):
         sent(AT, 1_700_000_000)
+
+
+def test_an_interrupt_inside_the_source_leaves_nothing_pending(caplog) -> None:
+    def read(n):
+        if n == 1:
+            raise KeyboardInterrupt
+        return {"n": n}
+
+    producer = skewproof.Client("http://unused").producer("s")
+    with pytest.raises(KeyboardInterrupt):
+        producer.send(map(read, range(3)))
+    assert producer.pending == 0 and "inside its source" in caplog.text
