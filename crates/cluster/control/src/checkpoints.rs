@@ -340,25 +340,7 @@ impl ControlState {
                 checkpoints.failures.insert(Subject::Partitions, why);
             }
             CheckpointChange::Discard(subject, version, why) => {
-                if subject == Subject::Partitions {
-                    self.retention.discard(version);
-                }
-                let active = self.layout.named().filter(|it| it.lifecycle.is_active());
-                let mut saved = Vec::from_iter(active.map(|it| Subject::View(it.view.id)));
-                saved.retain(|it| {
-                    subject == Subject::Partitions && checkpoints.newest(*it).is_some()
-                });
-                if checkpoints.discard(subject, version) {
-                    // Views go with the partition states, and one that lags is left out of the next attempt.
-                    saved.retain(|it| {
-                        self.rules.holds_in_doubt && checkpoints.newest(*it).is_none()
-                    });
-                    (checkpoints.doubts).extend(saved.iter().map(|it| (*it, Doubt::SharedDamage)));
-                    self.checkpoint_attempt = None;
-                    let why = format!("checkpoint {version} is beyond repair: {why}");
-                    checkpoints.failures.insert(subject, why);
-                    checkpoints.doubts.insert(subject, Doubt::SharedDamage);
-                }
+                self.discard_checkpoint(subject, version, &why)
             }
             CheckpointChange::Distrust(subject, version) => {
                 if checkpoints.newest_version(subject) == Some(version)
@@ -387,6 +369,25 @@ impl ControlState {
             CheckpointChange::StoreUnchecked(is_so) => checkpoints.is_store_unchecked = is_so,
         }
         self.review_unsaved();
+    }
+
+    fn discard_checkpoint(&mut self, subject: Subject, version: Version, why: &str) {
+        let checkpoints = Arc::make_mut(&mut self.checkpoints);
+        if subject == Subject::Partitions {
+            self.retention.discard(version);
+        }
+        let active = self.layout.named().filter(|it| it.lifecycle.is_active());
+        let mut saved = Vec::from_iter(active.map(|it| Subject::View(it.view.id)));
+        saved.retain(|it| subject == Subject::Partitions && checkpoints.newest(*it).is_some());
+        if checkpoints.discard(subject, version) {
+            // Views go with the partition states, and one that lags is left out of the next attempt.
+            saved.retain(|it| self.rules.holds_in_doubt && checkpoints.newest(*it).is_none());
+            (checkpoints.doubts).extend(saved.iter().map(|it| (*it, Doubt::SharedDamage)));
+            self.checkpoint_attempt = None;
+            let why = format!("checkpoint {version} is beyond repair: {why}");
+            checkpoints.failures.insert(subject, why);
+            checkpoints.doubts.insert(subject, Doubt::SharedDamage);
+        }
     }
 }
 

@@ -246,11 +246,8 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     let unchanged = BTreeMap::from_iter(unchanged.flat_map(|(_, cells)| cells).copied());
     let outcome = |part| Some(reports.get(&part)?.outcome.clone());
     let gather = |parts| gather(parts, is_late);
-    let partitions = match gather(
-        (0..cut.positions.len() as u32)
-            .map(|partition| outcome(CheckpointPart::Partition(partition)))
-            .collect(),
-    )? {
+    let partitions = (0..cut.positions.len() as u32).map(CheckpointPart::Partition);
+    let partitions = match gather(partitions.map(outcome).collect())? {
         Ok(partitions) => partitions.into_iter().map(|(it, _)| it.blob).collect(),
         Err(why) => return Some(CheckpointChange::Fail(why)),
     };

@@ -33,7 +33,7 @@ pub struct Intake {
 /// An event from one partition: its starting point, its next entry, or the news that entries are
 /// lost.
 pub enum Arrival {
-    Start(Version, PartitionState),
+    Start(Version, Box<PartitionState>),
     Entry(ChecksummedEntry),
     Lost(String),
 }
@@ -143,6 +143,6 @@ impl PartitionStream {
         let sources = (&*self.log, &self.blobs, control);
         let (version, start) = starting_point(sources, &self.state, partition).await;
         self.reader = Some(InputReader::new(self.log.clone(), partition, &start));
-        Arrival::Start(version, start)
+        Arrival::Start(version, Box::new(start))
     }
 }

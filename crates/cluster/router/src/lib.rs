@@ -307,7 +307,7 @@ impl Router {
     fn take(&mut self, partition: u32, arrival: Arrival) -> anyhow::Result<()> {
         match (arrival, self.intake.readers.get_mut(&partition)) {
             (Arrival::Start(version, state), _) => {
-                let reader = PartitionReader::new(partition, version, state);
+                let reader = PartitionReader::new(partition, version, *state);
                 self.intake.readers.insert(partition, reader);
             }
             (Arrival::Entry(entry), Some(reader)) => {

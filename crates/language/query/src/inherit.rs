@@ -312,11 +312,7 @@ impl View {
         let old = Kept::of(donor, alias, &mut meanings);
         let new = Kept::of(self, own, &mut meanings);
         let is_fed_alike = new.inputs.len() == old.inputs.len()
-            && new
-                .inputs
-                .iter()
-                .zip(&old.inputs)
-                .all(|(a, b)| a.is_like(b));
+            && (new.inputs.iter().zip(&old.inputs)).all(|(a, b)| a.is_like(b));
         if !is_fed_alike || !old.conditions.iter().all(|it| new.implies(it)) {
             return None;
         }

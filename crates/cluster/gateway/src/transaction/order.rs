@@ -15,7 +15,7 @@ use super::written::{Place, Written};
 
 pub(super) enum Step {
     Define(Arc<Definition>),
-    Save(Written),
+    Save(Box<Written>),
 }
 
 /// Steps, known by their places, and which must come before which.
@@ -63,7 +63,7 @@ pub(super) async fn in_order(
     written.retain(Written::must_be_saved);
     bypass_emptied(&mut written).await?;
     let precedence = precedence(&definitions, &written);
-    let saves = (written.into_iter()).map(|it| (it.extent.place, Step::Save(it)));
+    let saves = (written.into_iter()).map(|it| (it.extent.place, Step::Save(Box::new(it))));
     let places = (0..).map(place_of_definition);
     let defines = places.zip(definitions.into_iter().map(Step::Define));
     let mut steps = BTreeMap::from_iter(saves.chain(defines));

@@ -14,7 +14,7 @@ use skewproof_control::{ControlState, timing};
 use skewproof_input::{Ending, Receipt, Records, Refusal};
 use skewproof_log::{Log, Partition};
 use skewproof_net::lock;
-use skewproof_query::{Defined, SqlError, Stream};
+use skewproof_query::{Defined, SqlError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
