@@ -36,3 +36,15 @@ def test_a_cancelled_commit_spares_a_later_write_through_another_gateway(cluster
             assert inserting.exception()
             cluster.sql("INSERT INTO raced VALUES (1, 'newer')")
         assert session.execute("SELECT v FROM raced").fetchall() == [("newer",)]
+
+
+@known_issue("a put does not wait for a commit that has claimed its key")
+def test_a_put_does_not_leave_half_a_commit(cluster: Cluster, relay: late_gateways.Relay) -> None:
+    cluster.sql("CREATE TABLE orders (v TEXT); CREATE TABLE stock (k INT PRIMARY KEY, n INT); INSERT INTO stock VALUES (1, 5)")
+    late_gateways.catch_up(cluster)
+    with ThreadPoolExecutor(1) as pool:
+        with relay.holding(b"one order"):
+            ordering = pool.submit(cluster.sql, "INSERT INTO orders VALUES ('one order'); UPDATE stock SET n = n - 1", gateway=1)
+            assert relay.is_holding.wait(PATIENCE)
+            cluster.sql("INSERT INTO stock VALUES (1, 100)")
+        assert ordering.exception() is None or cluster.sql("SELECT * FROM orders") == []

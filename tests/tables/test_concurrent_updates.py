@@ -4,10 +4,11 @@ import random
 from collections import Counter
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import closing
 from threading import Event
 
 import pytest
-from psycopg import errors
+from psycopg import errors, pq
 
 from support.harness import Cluster
 
@@ -115,3 +116,54 @@ def test_a_conflict_in_the_second_table_saves_nothing_in_the_first(cluster: Clus
         saved = [(n,) for n, is_saved in enumerate(pool.map(order, range(40))) if is_saved]
     assert saved and cluster.sql("SELECT n FROM orders ORDER BY n") == saved
     assert cluster.sql("SELECT a FROM t WHERE k = 0") == [(len(saved),)]
+
+
+PLAIN = "CREATE TABLE @ (k INT PRIMARY KEY, n INT, v INT); INSERT INTO @ VALUES (1, 0, 1)"
+VERSIONED = PLAIN.replace(";", " WITH (version_column = 'v');")
+HOLD = "SET TRANSACTION ISOLATION LEVEL SERIALIZABLE; SELECT * FROM @"
+RAISE = "UPDATE @ SET n = n + 1, v = v + 1"
+# The set-up, the transaction's start, another session's statement, and the transaction's end.
+RIVALS = {
+    "losing_put": (VERSIONED, f"INSERT INTO @ VALUES (1, 0, 0); {RAISE}", RAISE, ""),
+    "added_column": (PLAIN, RAISE, "ALTER TABLE @ ADD c INT; COMMIT; UPDATE @ SET c = 5", ""),
+    "moved_rows": (f"{PLAIN}; CREATE TABLE @_copy (n INT)", "INSERT INTO @_copy SELECT n FROM @; DELETE FROM @", RAISE, ""),
+    "swapped": (PLAIN, HOLD, f"ALTER TABLE @ RENAME TO @_old; {PLAIN}", RAISE),
+    # A table's id decides whether puts share a partition with its claims.
+    **{f"put_{n}": (VERSIONED, HOLD, "INSERT INTO @ VALUES (1, -7, 2)", RAISE) for n in range(4)},
+}
+
+
+@pytest.mark.parametrize("name", RIVALS)
+def test_a_commit_spares_what_it_has_not_seen(running: Cluster, name: str) -> None:
+    setup, start, rival, end = (sql.replace("@", name) for sql in RIVALS[name])
+    running.sql(setup)
+    with running.connect() as session:
+        session.execute(f"BEGIN; {start}")
+        running.sql(rival, gateway=1)
+        rows = running.sql(f"SELECT * FROM {name}")
+        with pytest.raises(errors.SerializationFailure):
+            session.execute(f"{end}; COMMIT")
+    assert running.sql(f"SELECT * FROM {name}") == rows
+
+
+def test_a_transaction_updates_its_own_puts_whether_they_win_or_lose(running: Cluster) -> None:
+    running.sql(f"{VERSIONED}, (2, 0, 1)".replace("@", "own"))
+    running.sql(f"INSERT INTO @ VALUES (1, 5, 0), (2, 5, 3), (3, 5, 0); {RAISE}; {RAISE}".replace("@", "own"))
+    assert running.sql("SELECT * FROM own ORDER BY k") == [(1, 2, 3), (2, 7, 5), (3, 7, 2)]
+
+
+def test_a_serializable_pipeline_updates_the_version_that_it_read(cluster: Cluster) -> None:
+    with closing(cluster.connect()) as session:
+        session.execute("SET default_transaction_isolation = 'serializable'")
+        wire = session.pgconn
+        wire.enter_pipeline_mode()
+        wire.send_query_params(b"SELECT a FROM t", [])
+        wire.send_flush_request()
+        assert [result.ntuples for result in iter(wire.get_result, None)] == [2]
+        cluster.sql("UPDATE t SET a = 100")
+        wire.send_query_params(b"UPDATE t SET a = 1", [])
+        wire.send_query_params(b"COMMIT", [])
+        wire.pipeline_sync()
+        results = [*iter(wire.get_result, None), *iter(wire.get_result, None)]
+        assert [result.error_field(pq.DiagnosticField.SQLSTATE) for result in results] == [None, b"40001"]
+    assert cluster.sql("SELECT DISTINCT a FROM t") == [(100,)]

@@ -56,7 +56,7 @@ pub(crate) async fn run(
     settings: &Settings,
     engine: &Engine,
 ) -> Result<Outcome, SqlError> {
-    let mut starts_left = TRIES;
+    let (mut starts_left, may_have_copied) = (TRIES, !changes.is_empty());
     loop {
         let reading = reading();
         let draft = (changes.draft_for_writing(&Write::target(statement)?)).await?;
@@ -71,7 +71,7 @@ pub(crate) async fn run(
         if reading.version().is_some() {
             Box::pin(writer.check_unaltered_since(reading.snapshot().await?)).await?;
         }
-        let is_guarded = write.depends_on_rows(reading.is_held());
+        let is_guarded = write.depends_on_rows(reading.is_held() || may_have_copied);
         let since = match is_guarded && !draft.is_new_stream(&write.stream) {
             true => Some(Box::pin(reading.least_record_count(&write.stream)).await?),
             false => None,

@@ -75,9 +75,9 @@ impl Changes {
         let conditions = written.iter().filter_map(Condition::of);
         let conditions = BTreeMap::from_iter(conditions.map(|it| (it.stream.id, it)));
         let steps = Box::pin(in_order(definitions, written)).await?;
-        if steps.len() > 1 {
-            // A conflict must show before the first step. All commits claim tables in the same order.
-            for condition in conditions.values() {
+        // A conflict must show before the first step. All commits claim tables in the same order.
+        for condition in conditions.values() {
+            if steps.len() > 1 || condition.version_column().is_some() {
                 Box::pin(turns.take(&self.0.client, condition)).await?;
             }
         }

@@ -4,7 +4,7 @@
 //! those rows *may* have changed. The gateway then claims their keys (see `turns.rs`) and reads them again.
 //! If they are the same it sends the commit again, and otherwise the transaction fails with `40001`.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
@@ -102,12 +102,15 @@ pub(super) struct Condition {
     dependents: OnceCell<Dependents>,
 }
 
-/// The records that were computed from stored rows. A key's later records were computed from its first.
+/// The records that were computed from stored rows. A key's later records were computed from those.
 #[derive(Default)]
 struct Dependents {
     /// Says it of each record.
     is_dependent: Vec<bool>,
     keys: BTreeSet<u64>,
+    /// In a table with a version column, a key's earlier puts may have lost to its stored row. This has
+    /// the version and the hash of the greatest, by the key's hash.
+    earlier_puts: BTreeMap<u64, (Value, u64)>,
 }
 
 impl Condition {
@@ -154,6 +157,18 @@ impl Condition {
         }
     }
 
+    /// The table's version column. Puts reach such a table through other partitions than its claims.
+    pub fn version_column(&self) -> Option<usize> {
+        self.stream.table.as_ref()?.version
+    }
+
+    /// A record's version, which is in column `at`, and the hash of its row.
+    fn rank_of(&self, batch: &RecordBatch, row: usize, at: usize) -> (Value, u64) {
+        let declared = &batch.columns()[..self.stream.declared_columns().len()];
+        let values = Row::from_iter(declared.iter().map(|it| Value::from_array(it, row)));
+        (values[at].clone(), hash(&values))
+    }
+
     fn key_of(&self, batch: &RecordBatch, row: usize) -> Row {
         let value = |at: &usize| Value::from_array(batch.column(*at), row);
         self.key.iter().map(value).collect()
@@ -172,9 +187,21 @@ impl Condition {
                 for (row, key) in key_hashes(batch, &self.key).into_iter().enumerate() {
                     let values = self.key_of(batch, row);
                     let is_provisional = is_keyless && !matches!(values[..], [Value::Int(0..)]);
-                    let is_dependent = !is_provisional
-                        && met.insert(hash(&values))
-                        && self.basis_of(found.is_dependent.len()).is_some();
+                    let (own, has_basis) = (
+                        hash(&values),
+                        self.basis_of(found.is_dependent.len()).is_some(),
+                    );
+                    let is_dependent = match self.version_column() {
+                        Some(at) if !has_basis && !met.contains(&own) => {
+                            let greatest = found
+                                .earlier_puts
+                                .remove(&own)
+                                .max(Some(self.rank_of(batch, row, at)));
+                            found.earlier_puts.extend(greatest.map(|it| (own, it)));
+                            false
+                        }
+                        _ => !is_provisional && met.insert(own) && has_basis,
+                    };
                     found.keys.extend(is_dependent.then_some(key));
                     found.is_dependent.push(is_dependent);
                     tokio::task::consume_budget().await;
@@ -220,7 +247,9 @@ impl Condition {
         // A column that has been dropped since counts as NULL.
         let places =
             Vec::from_iter((0..own.declared_columns().len()).map(|at| now.column_in(own.slot(at))));
-        let columns = Vec::from_iter(places.iter().flatten().copied());
+        let added = (0..now.declared_columns().len()).filter(|at| !places.contains(&Some(*at)));
+        let columns = Vec::from_iter(places.iter().flatten().copied().chain(added));
+        let earlier_puts = &self.dependents().await.earlier_puts;
         let keys = Vec::from_iter(expected.iter().map(|it| &it.1));
         let lookups = Vec::from_iter(Selection::lookups(view, &keys, &columns));
         let mut found = BTreeSet::new();
@@ -231,10 +260,19 @@ impl Condition {
                 let value = |place: &Option<usize>| {
                     place.and_then(|_| values.next()).unwrap_or(&Value::Null)
                 };
-                found.insert((hash(key), hash(places.iter().map(value))));
+                let known = Vec::from_iter(places.iter().map(value));
+                // The records would wipe the columns that have been added since.
+                if values.any(|it| !it.is_null()) {
+                    return Ok(false);
+                }
+                let own = earlier_puts.get(&hash(key)).zip(self.version_column());
+                if own.is_none_or(|(own, at)| own.0 <= *known[at]) {
+                    found.insert((hash(key), hash(known)));
+                }
             }
         }
         let rows = (expected.iter()).filter_map(|(row, key)| Some((hash(key), (*row)?)));
+        let rows = rows.filter(|(key, row)| earlier_puts.get(key).is_none_or(|own| own.1 != *row));
         Ok(found == BTreeSet::from_iter(rows))
     }
 }

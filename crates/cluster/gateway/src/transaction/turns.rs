@@ -27,6 +27,7 @@ pub struct Turns {
     claims: BTreeMap<u64, Turn>,
     /// Set once the first claim has had its answer.
     deadline: Option<Instant>,
+    reruns: u32,
 }
 
 struct Turn {
@@ -65,8 +66,14 @@ impl Drop for Turn {
 }
 
 impl Turns {
-    /// Whether there is time to contend further.
-    pub fn has_time(&self) -> bool {
+    /// Says after a conflict whether there is time to run the statement again. One that has lost in its own
+    /// turn has lost to puts, which do not wait, so it lets other commits pass.
+    pub async fn may_rerun(&mut self) -> bool {
+        self.reruns += 1;
+        if self.reruns.is_multiple_of(2) {
+            self.claims.clear();
+            sleep(self.reruns * PAUSE).await;
+        }
         self.deadline.is_none_or(|it| Instant::now() < it)
     }
 
@@ -115,7 +122,10 @@ impl Turns {
             let answer = turn.renew().await;
             self.deadline.get_or_insert(Instant::now() + MAX_CONTENDING);
             match answer {
-                Some((_, Verdict::Unchanged)) => return Ok(()),
+                Some((_, Verdict::Unchanged)) if condition.version_column().is_none() => {
+                    return Ok(());
+                }
+                Some((_, Verdict::Unchanged)) => return condition.check(client).await,
                 Some((receipt, Verdict::InDoubt)) => {
                     client.until_visible(receipt).await.map_err(unsaved)?;
                     return condition.check(client).await;

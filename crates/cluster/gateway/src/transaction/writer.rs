@@ -93,7 +93,9 @@ impl Writer {
         let differs = |it: &Arc<Stream>| {
             it.schema() != own.schema() || (it.id != own.id && !then.is_new_stream(it))
         };
-        match then.catalog().stream(&own.name).is_some_and(differs) {
+        let was_view = then.catalog().view(&own.name).is_some()
+            || then.catalog().plain_view(&own.name).is_some();
+        match then.catalog().stream(&own.name).map_or(was_view, differs) {
             true => Err(altered_meanwhile(&own.name)),
             false => Ok(()),
         }

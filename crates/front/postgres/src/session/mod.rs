@@ -112,6 +112,7 @@ impl Session {
                 self.implicit.take().or(defaults.map(|it| it.reading))
             }
             Command::Show(_) | Command::Set(..) | Command::Empty => self.implicit.take(),
+            Command::Write(_) => self.implicit.take().filter(|it| it.version().is_some()),
             _ => None,
         };
         // The future for any command is large, and moving it would be a good part of a small read.
@@ -263,14 +264,16 @@ impl Session {
             statement,
             ast::Statement::Update(_) | ast::Statement::Delete(_)
         );
-        if !changes_rows || !self.is_alone() {
+        if !changes_rows || !self.is_alone() || self.implicit.is_some() {
             return self.write_once(statement).await;
         }
         let mut turns = Turns::default();
         loop {
             let outcome = self.write_once(statement).await?;
             match Box::pin(self.changes().commit(&self.submission, &mut turns)).await {
-                Err(error) if is_conflict(&error) && turns.has_time() => self.changes().roll_back(),
+                Err(error) if is_conflict(&error) && turns.may_rerun().await => {
+                    self.changes().roll_back()
+                }
                 committed => {
                     committed?;
                     self.settings.commit();
@@ -283,7 +286,7 @@ impl Session {
     async fn write_once(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
         // The client may have computed the new values from what it has read at its held version.
-        let is_held = self.held_version().is_some();
+        let is_held = self.held_version().is_some() || self.implicit.is_some();
         let reading = || match statement {
             ast::Statement::Insert(_) => self.reading(),
             ast::Statement::Update(_) | ast::Statement::Delete(_) if is_held => self.reading(),

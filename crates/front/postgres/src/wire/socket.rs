@@ -62,7 +62,10 @@ impl Socket {
 
     /// Whether the next message is a Sync that has already arrived.
     pub fn is_sync_next(&self) -> bool {
-        self.input.starts_with(b"S\0\0\0\x04")
+        let after_flush = self.input.strip_prefix(b"H\0\0\0\x04");
+        after_flush
+            .unwrap_or(&self.input[..])
+            .starts_with(b"S\0\0\0\x04")
     }
 
     /// The next message from a client that has not logged in, and may not take much memory.

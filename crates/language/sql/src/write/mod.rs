@@ -136,8 +136,8 @@ impl Write {
     }
 
     /// Whether its records are right only while the rows that its query found are unchanged. A statement
-    /// that empties a table would delete them whatever they had become, unless it `reads_held_version`.
-    pub fn depends_on_rows(&self, reads_held_version: bool) -> bool {
+    /// that empties a table would delete them whatever they had become, unless their old values `may_be_used`.
+    pub fn depends_on_rows(&self, may_be_used: bool) -> bool {
         let has_versions = !self.stream.table.as_ref().is_some_and(|it| it.is_ordered());
         match self.action {
             Action::Insert(_) | Action::Truncate => false,
@@ -146,7 +146,7 @@ impl Write {
                 let select = self.query.as_ref().and_then(|it| it.body.as_select());
                 let takes_all =
                     select.is_some_and(|it| it.selection.is_none() && it.from.len() == 1);
-                !takes_all || !self.returning.is_empty() || has_versions || reads_held_version
+                !takes_all || !self.returning.is_empty() || has_versions || may_be_used
             }
         }
     }
