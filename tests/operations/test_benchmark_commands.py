@@ -1,5 +1,6 @@
 """The `bench`, `generate` and `reference` commands, against real clusters."""
 
+import itertools
 import json
 import subprocess
 import time
@@ -26,6 +27,8 @@ def test_bench_starts_a_cluster_and_checks_its_answers(tmp_path, feed):
     assert report["exact"] and report["never_shown"] == 0
     for figure in ["rate", "p99_ms", "worst_window_p99_ms", "imbalance", "copies", "events_per_cpu_second"]:
         assert report[figure] > 0, figure
+    steps = [pair for view in report["views"] for pair in itertools.pairwise([[0], *view["load"]])]
+    assert any(busiest > 0 for (start, *_), (end, *_, busiest) in steps if (start + end) / 2 >= 4), "it stalled for its second half"
     *during, end = report["checks"]
     assert len(during) >= 3 and any(check["subscribers_compared"] for check in during)
     assert end["whole"] and end["rows_compared"] == end["rows"] > 0 and end["subscribers_compared"] == 42

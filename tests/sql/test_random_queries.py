@@ -11,6 +11,7 @@ import concurrent.futures
 import contextlib
 import os
 import random
+import re
 import subprocess
 import time
 
@@ -22,7 +23,7 @@ from support.drawn.queries import draw_ad_hoc, draw_read, draw_view
 from support.drawn.reference import Reference, assert_same
 from support.drawn.streams import COLUMNS, draw_stream
 from support.drawn.subscriber import Subscriber
-from support.harness import BINARY, eventually, ndjson
+from support.harness import BINARY, eventually, has_ended, ndjson
 
 SEEDS = range(*map(int, os.environ.get("SKEWPROOF_SEEDS", "0-40").split("-")))
 SIZES = [1, 1, 2, 2, 2, 2, 2, 3, 3, 3, 3, 3, 3, 3, 4, 4, 4, 4, 4, 5, 5, 6, 6, 7, 8]
@@ -93,16 +94,18 @@ class Trial:
         """Reads a view in several ways at one version. Returns the version.
 
         A busy host can hold a worker up until it is evicted, which ends the version. Nothing else may."""
-        while True:
+        for _ in range(2):
             evictions = self.evictions()
             try:
                 return self.read_at_one_version(view)
             except psycopg.errors.SerializationFailure:
                 eventually(lambda: self.evictions() > evictions, seconds=10)
+                assert not any(map(has_ended, self.cluster.nodes()))
                 self.db.execute("ROLLBACK")
+        return self.read_at_one_version(view)
 
     def evictions(self) -> int:
-        return coordinator_output(self.cluster).count("evicted ")
+        return len(re.findall(r"evicted worker-\d+: no heartbeat", coordinator_output(self.cluster)))
 
     def read_at_one_version(self, view):
         self.db.execute("BEGIN READ ONLY")
