@@ -166,6 +166,10 @@ impl Decider {
             }
         }
         let Some(term) = self.term() else {
+            // A standby may take over while a view is being built again, and cannot be measured.
+            if review && self.views.drains.are_under_way(&self.state.layout) {
+                self.views.drains.review(&self.state, &self.liveness);
+            }
             let claims =
                 review && self.should_claim() && (is_log_confirmed || self.has_heard_witnesses());
             return claims.then(|| Entry::Claim {

@@ -69,7 +69,6 @@ impl Drains {
     /// Takes in the newest reports, and decides again which drains wait.
     pub fn review(&mut self, state: &ControlState, liveness: &Liveness) {
         let layout = &state.layout;
-        (self.asked).retain(|it| layout.member(it).is_some() || !liveness.has_left(it));
         self.measure(state, liveness);
         let has_cells = |node: &&Node| {
             let mut work = liveness.report(node).into_iter().flat_map(|it| &it.views);
