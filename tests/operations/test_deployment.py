@@ -30,6 +30,16 @@ def setting(unit, name):
     return next(line.removeprefix(f"{name}=") for line in lines if line.startswith(f"{name}="))
 
 
+def test_the_variables_of_the_shell_do_not_stand_in_for_settings(tmp_path, monkeypatch):
+    monkeypatch.setenv("SKEWPROOF_CREDENTIALS", str(tmp_path))
+    description = """
+        program = "/usr/local/bin/skewproof"
+        settings = { kafka = "k1:9092", checkpoints = "/mnt/store" }
+        machines = [{ hosts = ["h1"], coordinator = true, gateway = true, routers = 1, workers = 1 }]"""
+    run = deploy(tmp_path, description)
+    assert run.returncode != 0 and "credentials" in run.stderr
+
+
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="needs systemd")
 def test_systemd_accepts_the_units_of_the_example(tmp_path):
     assert deploy(tmp_path, EXAMPLE).returncode == 0

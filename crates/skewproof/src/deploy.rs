@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches};
 use serde::Deserialize;
 use skewproof_checkpoint::Location;
 
@@ -233,7 +233,12 @@ impl Node<'_> {
         if let Some(word) = words.iter().find(|word| !word.chars().all(is_plain)) {
             bail!("{word:?} has a space or an unusual character");
         }
-        let parsed = Command::try_parse_from(words).map_err(|error| {
+        // The unit will not have this shell's variables.
+        let without_variables = |node: clap::Command| node.mut_args(|flag| flag.env(None));
+        let command = Command::command().mut_subcommand("node", without_variables);
+        let matches = command.try_get_matches_from(words);
+        let parsed = matches.and_then(|it| Command::from_arg_matches(&it));
+        let parsed = parsed.map_err(|error| {
             let text = error.to_string();
             let reason = text.split("\n\n").next().unwrap_or_default();
             anyhow!("{}", reason.trim_start_matches("error: "))
