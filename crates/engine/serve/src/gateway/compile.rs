@@ -5,6 +5,7 @@ use skewproof_query::{
 };
 
 use crate::gateway::limit::has_limit_or_offset;
+use crate::gateway::long_lists;
 use crate::gateway::slices::Slices;
 use crate::protocol::key_set::{Fixed, KeySet};
 use crate::protocol::search::{Lead, Parts, Search};
@@ -35,6 +36,7 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
     let order = selection.order.iter().map(|key| &key.expr);
     let mut exprs = (search.filter.iter().chain(order)).chain(&selection.outputs);
     search.is_cheap = exprs.all(Expr::is_cheap) && finishes_cheaply(view);
+    (search.filter.iter_mut().chain(&mut search.key_filter)).for_each(long_lists::bisect);
     let lists_groups = search.keys.lists_groups(view);
     let wants_all = selection.limit.is_none() && !search.is_volatile;
     search.is_slice = lists_groups || (wants_all && !search.keys.has_every_group());

@@ -31,6 +31,7 @@ mod inbox;
 mod lane;
 mod limit;
 mod links;
+mod long_lists;
 mod missed;
 mod packed;
 mod passes;
