@@ -1,7 +1,9 @@
 """A view is not suspended for the old versions that it keeps for others. See journal/bug-blamed-for-old-versions.md."""
 
 import signal
+from pathlib import Path
 
+import psycopg
 import pyarrow as pa
 import pytest
 
@@ -66,3 +68,22 @@ def test_each_of_many_late_readers_is_set_back_though_none_holds_much(tmp_path, 
             if cluster.sql(reasons) != [(0,)]:
                 return
         pytest.fail("no reader was set back")
+
+
+def test_an_export_whose_version_is_given_up_says_so(tmp_path: Path) -> None:
+    """See journal/bug-read-restarted.md."""
+    with Cluster(tmp_path, "--frozen-limit-mib=0", "--memory-limit-mib", 8, workers=1) as cluster, cluster.connect() as db:
+        cluster.sql("CREATE STREAM s (k BIGINT); CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n, repeat('a', 2000) || count(*) FROM s GROUP BY k")
+        change = "INSERT INTO s SELECT generate_series(1, 120000)"
+        cluster.sql(change)
+        db.execute("SET keep_reads = off")
+        rows = db.cursor().stream("SELECT * FROM v")
+        next(rows)
+        with cluster.connect() as witness:
+            witness.execute("BEGIN READ ONLY; SELECT n FROM v WHERE k = 1")
+            cluster.sql(change)
+            # The export's version is no newer than this transaction's.
+            with pytest.raises(psycopg.errors.SnapshotTooOld):
+                eventually(lambda: not witness.execute("SELECT sum(n) FROM v").fetchall())
+        with pytest.raises(psycopg.errors.SnapshotTooOld):
+            sum(1 for _ in rows)

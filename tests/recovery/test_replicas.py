@@ -66,3 +66,17 @@ def test_a_view_goes_on_from_its_second_copies_and_makes_them_again(tmp_path, fa
         eventually(lambda: copies(cluster) == 4)
         cluster.await_rows(TOTAL, [(KEYS, 2 * KEYS)])
         dashboard.close()
+
+
+def test_a_read_that_begins_while_both_copies_are_gone_ends_with_their_eviction(tmp_path: Path) -> None:
+    """See journal/bug-gone-copy.md. It used to wait out the minute that a read may take, and then fail."""
+    with Cluster(tmp_path, "--no-restart", workers=3) as cluster:
+        cluster.sql(f"CREATE STREAM events (k BIGINT); CREATE MATERIALIZED VIEW counts WITH (replicas = 2) AS {VIEW}")
+        send(cluster, 0)
+        cluster.await_rows(TOTAL, [(KEYS, KEYS)])
+        cluster.await_rows("SELECT sum(cells)::int FROM skewproof.workers WHERE view = 'counts'", [(6,)])
+        with cluster.connect() as db:
+            db.execute("SET statement_timeout = '55s'")
+            for name in "worker-0", "worker-1":
+                cluster.kill(name)
+            assert db.execute("SELECT max(k) FROM counts").fetchall() == [(KEYS - 1,)]
