@@ -6,8 +6,6 @@ An independent tester (a model) found this.
 
 **The cause.** All rows of the table were inserted at once, with no freezing until the end.
 
-**The fix.** A resync inserts a few rows at a time, and freezes in between. One key whose rows exceed memory still thaws at once, and the snapshot itself is still held whole.
-
-**The test.** There is no regression test yet. The tester's script holds for an ordinary view.
+**The fix.** A resync inserts a few rows at a time, and freezes in between. [The cell also bounds what one row thaws](bug-hot-key-thawed-all.md), and that page has the tests and what remains.
 
 **The cost.** Not measured.

@@ -5,8 +5,10 @@ use skewproof_hypercube::{CellIndex, JoinGraph, Plan, Routes, Transfer};
 use skewproof_join::{Inputs, routed_by};
 use skewproof_query::{Value, View};
 
-/// The largest piece of encoded rows, unless a single row is larger.
+/// The largest piece of encoded rows, unless a single row is larger, or its rows share long texts.
 pub const MAX_PIECE_BYTES: usize = 1 << 20;
+/// The largest piece whose rows share long texts.
+const MAX_SHARING_BYTES: usize = 64 << 20;
 
 /// A transfer that selects the rows that `cell` owns, which are those that no earlier cell of
 /// `plan` holds. It has a single destination, with index 0.
@@ -143,11 +145,21 @@ impl<'a> RoutedRows<'a> {
         while let Some(rows) = waiting.pop().filter(|rows| !rows.is_empty()) {
             let mut bytes = Vec::new();
             encode(self.inputs, rows, &mut bytes);
-            if bytes.len() <= MAX_PIECE_BYTES || rows.len() == 1 {
+            let count = 2 * bytes.len().div_ceil(MAX_PIECE_BYTES);
+            let parts = rows.chunks(rows.len().div_ceil(count));
+            // Each part would have its own copy of the long texts that the rows share.
+            let is_swollen = |part: &[u32]| {
+                let mut own = Vec::new();
+                encode(self.inputs, part, &mut own);
+                own.len() * rows.len() > 2 * bytes.len() * part.len()
+            };
+            if bytes.len() <= MAX_PIECE_BYTES
+                || rows.len() == 1
+                || (bytes.len() <= MAX_SHARING_BYTES && parts.clone().take(2).all(is_swollen))
+            {
                 pieces.push(bytes.into());
             } else {
-                let parts = 2 * bytes.len().div_ceil(MAX_PIECE_BYTES);
-                waiting.extend(rows.chunks(rows.len().div_ceil(parts)));
+                waiting.extend(parts);
             }
         }
         pieces

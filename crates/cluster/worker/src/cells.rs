@@ -801,7 +801,9 @@ impl Cells {
         };
         let footprints = Vec::from_iter(work.iter().map(footprint));
         self.is_full = !limits::has_room_for_history(&footprints, memory_limit);
-        let overfull_since = self.overfull_since.take().unwrap_or(now);
+        // The time for freezing starts only once a cell that works through its frozen rows is done.
+        let is_at_work = self.cells.values().any(Hosted::is_freezing_unmeasured);
+        let overfull_since = (self.overfull_since.take().filter(|_| !is_at_work)).unwrap_or(now);
         let Some((view, setback)) = limits::setback(&footprints, memory_limit) else {
             return work;
         };

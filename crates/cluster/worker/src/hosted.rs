@@ -33,7 +33,7 @@ use tokio::time::Instant;
 use crate::attachment::Attachment;
 use crate::derived::DerivedInput;
 use crate::repartition::Repartition;
-use crate::resync::Resync;
+use crate::resync::{Resync, insert_netted};
 use crate::sampling::Sampling;
 use crate::task::TaskCost;
 
@@ -420,6 +420,13 @@ impl Hosted {
         self.task.as_ref().map(|(input, _)| *input)
     }
 
+    /// Whether it has frozen rows, and is in a task so long that it has not been measured lately.
+    pub fn is_freezing_unmeasured(&self) -> bool {
+        self.allowance.is_some()
+            && self.frozen.segments > 0
+            && self.task_cost.time > timing::LOAD_SAMPLE_INTERVAL
+    }
+
     /// Runs one slice of the running task or, if there is none, of a new one for `input`. The slice
     /// lasts for as long as `may_go_on` says so. An error leaves the cell incomplete, so it must
     /// stop the worker.
@@ -493,14 +500,19 @@ impl Hosted {
         }
         sections.sort_by_key(|section| section.alias);
         let gained = Vec::from_iter(std::mem::take(&mut next.gained).into_values());
-        if let Some(resync) = &mut self.resync {
+        let early = self.resync.as_mut().and_then(|resync| {
             resync.before_version(&mut contents.cell, version);
-        }
+            resync.early_part(version)
+        });
         let resync = self.resync.take_if(|resync| resync.from <= version);
         let allowance = self.allowance.clone();
         Ok(Some(Sliced::new(move || {
             let Contents { cell, freezer, .. } = &mut *contents;
-            let freeze = |cell: &mut Cell| freezer.end_task(cell, allowance.clone());
+            cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
+            let mut freeze = |cell: &mut Cell| freezer.end_task(cell, allowance.clone());
+            if let Some(part) = early {
+                insert_netted(cell, part, &mut freeze);
+            }
             let done = apply(
                 cell,
                 (from, is_urgent),
@@ -527,6 +539,7 @@ impl Hosted {
                 history,
                 freezer,
             } = &mut *contents;
+            cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
             let done = (history.advance(cell, &load)).map(|(loading, bytes)| Done::Load {
                 caller,
                 loading,
@@ -677,7 +690,7 @@ fn apply(
     let view = cell.program().view().id;
     let needs_baseline = cut.hold.stride.before(cut.version, view) == baseline && resync.is_none();
     if let Some(resync) = resync {
-        resync.finish(cell, &mut freeze)?;
+        insert_netted(cell, resync.finish(), &mut freeze);
     }
     if cut.version >= from {
         cell.end_history();

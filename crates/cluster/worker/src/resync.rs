@@ -15,6 +15,9 @@
 //! may have seen it. The new grid needs no baseline, because the views below were interrupted with
 //! this one, and start again from a snapshot of one of its own versions.
 //!
+//! A cell that held next to no derived rows, as after a recovery, has nothing to cancel, and its netting
+//! would hold the whole snapshot. So that is inserted as it comes, with the versions before the new grid's.
+//!
 //! If the build is given up, the netting is dropped. The next resync subtracts whatever the cell
 //! holds by then.
 
@@ -32,6 +35,8 @@ const PAGES_AT_ONCE: usize = 8;
 /// The difference is inserted in steps that each add about this much memory, and have at most this many rows.
 const STEP_BYTES: usize = 1 << 20;
 const MAX_STRIDE: usize = 128;
+/// A netting in which nothing more can cancel is inserted once it is this large.
+const EARLY_BYTES: usize = 8 << 20;
 
 pub struct Resync {
     pub grid: GridId,
@@ -43,6 +48,8 @@ pub struct Resync {
     /// The pages of the cell's derived rows at `born` that have yet to be subtracted. It is `None`
     /// until the cell has reached that version.
     stored: Option<Vec<Page>>,
+    /// Whether those pages were few enough to be subtracted at once.
+    was_nearly_empty: bool,
     /// The number of each source's next load.
     next_loads: BTreeMap<usize, u64>,
 }
@@ -56,6 +63,7 @@ impl Resync {
             netting: Netting::new(program.clone()),
             program,
             stored: None,
+            was_nearly_empty: false,
             next_loads: BTreeMap::new(),
         }
     }
@@ -86,6 +94,7 @@ impl Resync {
         if version > self.born && self.stored.is_none() {
             let (view, mut pages) = (self.program.view(), cell.snapshot());
             pages.retain(|page| view.aliases[page.alias()].stream.is_signed);
+            self.was_nearly_empty = pages.len() <= PAGES_AT_ONCE;
             self.stored = Some(pages);
         }
         self.subtract(PAGES_AT_ONCE);
@@ -100,34 +109,42 @@ impl Resync {
         (std::iter::from_fn(next).take(pages)).for_each(|inputs| self.netting.subtract(&inputs));
     }
 
-    /// Inserts the difference into `cell`. Each row thaws the frozen ones that it joins with, and after
-    /// a recovery that is all of them. So a cell with frozen rows gets a few at a time, and may `freeze` in between.
-    pub fn finish(
-        mut self,
-        cell: &mut Cell,
-        mut freeze: impl FnMut(&mut Cell),
-    ) -> anyhow::Result<()> {
+    /// Takes the part of the difference that the cell is to insert with `version`, if any.
+    pub fn early_part(&mut self, version: Version) -> Option<Netting> {
+        let is_due = self.was_nearly_empty && version < self.from && self.bytes() > EARLY_BYTES;
+        is_due.then(|| std::mem::replace(&mut self.netting, Netting::new(self.program.clone())))
+    }
+
+    /// What is left of the difference.
+    pub fn finish(mut self) -> Netting {
         assert!(self.stored.is_some(), "a grid takes over after it is born");
         self.subtract(usize::MAX);
-        let mut stride = 1;
-        for inputs in self.netting.rest().filter(|it| !it.is_empty()) {
-            if cell.frozen_size().segments == 0 {
-                cell.insert(&inputs);
-                freeze(cell);
-                continue;
-            }
-            let mut rows = 0..inputs.len() as u32;
-            while !rows.is_empty() {
-                let (mut part, before) = (Vec::new(), cell.hot_bytes());
-                inputs.encode(&Vec::from_iter(rows.by_ref().take(stride)), &mut part);
-                cell.insert(&self.program.decode(inputs.alias(), &part)?);
-                stride = match cell.hot_bytes().saturating_sub(before) {
-                    ..STEP_BYTES => MAX_STRIDE.min(2 * stride),
-                    _ => stride.div_ceil(2),
-                };
-                freeze(cell);
-            }
+        self.netting
+    }
+}
+
+/// Inserts what has not cancelled into `cell`. Each row thaws the frozen ones that it joins with, and after
+/// a recovery that is all of them. So a cell with frozen rows gets a few at a time, and may `freeze` in between.
+pub fn insert_netted(cell: &mut Cell, netting: Netting, mut freeze: impl FnMut(&mut Cell)) {
+    let (program, mut stride) = (cell.program().clone(), 1);
+    for inputs in netting.rest().filter(|it| !it.is_empty()) {
+        if cell.frozen_size().segments == 0 {
+            cell.insert(&inputs);
+            freeze(cell);
+            continue;
         }
-        Ok(())
+        let mut rows = 0..inputs.len() as u32;
+        while !rows.is_empty() {
+            let (mut part, before) = (Vec::new(), cell.hot_bytes());
+            inputs.encode(&Vec::from_iter(rows.by_ref().take(stride)), &mut part);
+            cell.insert(
+                &(program.decode(inputs.alias(), &part)).expect("it has just been encoded"),
+            );
+            stride = match cell.hot_bytes().saturating_sub(before) {
+                ..STEP_BYTES => MAX_STRIDE.min(2 * stride),
+                _ => stride.div_ceil(2),
+            };
+            freeze(cell);
+        }
     }
 }

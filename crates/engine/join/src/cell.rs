@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use crate::cold::Cold;
+use crate::cold::{Cold, Thawing};
 use crate::decode::{BLOCK_ROWS, Decoder};
 use crate::deletions::Deletions;
 use crate::delta::{Buffers, DeltaJoin, IntersectionCache, LeastFailures, Output, StarJoin};
@@ -14,7 +14,7 @@ use crate::page::Content;
 use crate::plan::{Home, Relation};
 use crate::shed::Reseated;
 use crate::signed::{Collector, Leaders, Upkeep};
-use crate::storage::{Batch, Block, Factor, STRIDE, Table};
+use crate::storage::{Batch, Block, Factor, RowSet, STRIDE, Table};
 use crate::word::{Boxes, Dictionary, NULL};
 use crate::{Inputs, Malformed, Page, Program, Reading};
 
@@ -45,6 +45,7 @@ pub struct Cell {
     pub(crate) leaders: Leaders,
     /// Present once the cell may freeze rows.
     pub(crate) cold: Option<Box<Cold>>,
+    pub(crate) thawing: Box<Thawing>,
     pub(crate) reseated: Reseated,
     /// Whether rows are stored without being joined, because their results were saved too.
     pub(crate) is_attaching: bool,
@@ -87,6 +88,7 @@ impl Cell {
             deletions: Deletions::default(),
             leaders: Leaders::default(),
             cold: None,
+            thawing: Box::default(),
             reseated: Reseated::default(),
             is_attaching: false,
             program,
@@ -142,13 +144,25 @@ impl Cell {
     fn insert_batch(&mut self, alias: usize, batch: Batch<'_>, boxes: &Boxes) {
         let adopted = (boxes.len() > 0).then(|| self.intern_boxed(alias, batch, boxes));
         let batch = adopted.as_ref().map_or(batch, Block::batch);
+        self.thawing.is_inserting = true;
         if self.panes[alias].is_some() {
-            return self.insert_in_range(alias, batch);
+            self.insert_in_range(alias, batch);
+        } else if self.program.view.table().is_some() {
+            self.insert_in_table(batch);
+        } else {
+            self.apply_upwards(alias, std::iter::once(batch));
         }
-        if self.program.view.table().is_some() {
-            return self.insert_in_table(batch);
-        }
-        let mut above = self.apply(alias, std::iter::once(batch));
+        self.thawing.is_inserting = false;
+        self.relieve(&RowSet::default());
+    }
+
+    /// Stores a change to a relation, and what follows from it in those above.
+    pub(crate) fn apply_upwards<'a>(
+        &mut self,
+        number: usize,
+        change: impl Iterator<Item = Batch<'a>>,
+    ) {
+        let mut above = self.apply(number, change);
         while let Some((relation, change)) = above {
             above = self.apply(relation, change.rows.batches());
         }
@@ -187,7 +201,7 @@ impl Cell {
         // A search cannot tell beforehand which rows it will add to, so as to thaw them.
         let is_direct = node.star.is_some() || self.frozen_table_of(node.output).is_none();
         let (buffers, found) = (&mut Buffers::new(shape.width), &mut [0; STRIDE]);
-        let mut above = None;
+        let (mut above, mut owed) = (None, None);
         for change in strides {
             self.thaw_keys_of(number, change);
             let (Relation { place, layout, .. }, boxes) = (relation, self.dictionary.boxes());
@@ -195,8 +209,12 @@ impl Cell {
             if self.is_attaching {
                 continue;
             }
-            if self.cold.is_some() {
-                self.thaw_partners(at, source, rows);
+            if self.cold.is_some() && owed.is_none() {
+                owed = self.thaw_or_owe(number, rows);
+            }
+            if let Some(owed) = &mut owed {
+                owed.add((&self.tables[table], rows), change, None);
+                self.heavy.lacks_facts = true;
             }
             let output = &mut match program.relations[node.output].home {
                 Home::Factor(factor) if is_direct => Output::Factor(&mut self.factors[factor]),
@@ -232,6 +250,10 @@ impl Cell {
             }
         }
         self.tables[table].update_lookups();
+        if let Some(owed) = owed {
+            self.heavy.lacks_facts = false;
+            self.settle(&[owed]);
+        }
         Some((node.output, above.filter(|above| above.rows.len() > 0)?))
     }
 
@@ -289,7 +311,7 @@ impl Cell {
             .map(|cold| std::mem::take(&mut cold.removed));
         let loses_rows = frozen.is_some() || self.program.view.rows_can_leave();
         let removed = loses_rows.then(|| self.remove_vacant_rows() + frozen.unwrap_or(0));
-        self.collect_values(removed);
+        self.collect_values(removed, &RowSet::default());
         let unprofitable = self.heavy.charge();
         self.settle_heavy_keys(unprofitable);
         self.heavy.seal(version);

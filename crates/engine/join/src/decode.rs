@@ -10,7 +10,7 @@ use crate::plan::Relation;
 use crate::storage::{Block, prefetch_all};
 use crate::wire::{VALUES, column_types, unzigzag};
 use crate::word::{Boxes, SIGN, Word, fits, of_double, plain_words};
-use crate::{Inputs, Program};
+use crate::{Inputs, Program, repeats};
 
 pub(crate) const BLOCK_ROWS: usize = 1024;
 
@@ -162,6 +162,10 @@ impl<'a, Part: AsRef<[u8]>> Decoder<'a, Part> {
                 };
                 let words: Result<Vec<_>, _> = (0..self.rows).map(word).collect();
                 Ok(Column::Values(words?.into_iter()))
+            }
+            (repeats::REPEATS, Some(ty)) => {
+                let words = repeats::take_column(bytes, self.rows, &mut self.boxes, ty);
+                Ok(Column::Values(words.ok_or(WRONG_TYPE)?.into_iter()))
             }
             (size @ 1..=8, _) => {
                 let valid = match ty {

@@ -54,6 +54,7 @@ mod plan;
 mod product;
 mod project;
 mod read;
+mod repeats;
 mod sample;
 mod saved;
 mod shed;
@@ -67,7 +68,7 @@ mod word;
 pub use cell::Cell;
 pub use cold::{
     Allowance, Attaching, FIRST_FROZEN_ID, Freezer, FrozenSize, MemoryShelf, SegmentFile, Shelf,
-    has_paused_for_bytes, unless_absent,
+    ThawLimit, has_paused_for_bytes, unless_absent,
 };
 pub use decode::Malformed;
 pub use failed::FailedRecords;

@@ -5,9 +5,10 @@
 //! header   0, 0, the encoding's number, and a postcard Vec<Column>
 //! rows     postcard u32
 //! failed   postcard Vec<FailedRow>
-//! columns  if there are rows, each of the header's but the sums, in one of two forms:
+//! columns  if there are rows, each of the header's but the sums, in one of three forms:
 //!            1..=8, then that many little-endian bytes a row: a count, or a value's integer in zigzag
 //!            VALUES, then a postcard Value a row
+//!            or the form of `repeats.rs`, if its rows share a long text
 //! sums     a postcard ExactSum for each sum of each row
 //! ```
 //!
@@ -25,7 +26,7 @@ use skewproof_query::{Function, Type, Value, Variable};
 use crate::payload::argument;
 use crate::plan::Relation;
 use crate::word::{Boxes, INFINITY, NULL, SIGN, Word, are_plain, fits, of_int, plain_words};
-use crate::{Inputs, Malformed, Program};
+use crate::{Inputs, Malformed, Program, repeats};
 
 const HAS_HEADER: [u8; 2] = [0, 0];
 const ENCODING: u8 = 1;
@@ -96,6 +97,7 @@ impl Inputs {
                     let integers = words.map(|word| integer_of(word, ty));
                     put_numbers(out, integers.map(|n| (n << 1 ^ n >> 63).cast_unsigned()));
                 }
+                Some(ty) if repeats::put_column(out, words.as_slice(), &self.boxes, ty) => {}
                 Some(ty) => {
                     out.push(VALUES);
                     words.for_each(|word| put(out, &self.boxes.value(word, ty)));
@@ -229,6 +231,7 @@ fn take_column(
             value if fits(&value, ty) => Ok(boxes.push(value)),
             _ => Err(DAMAGED),
         })),
+        (repeats::REPEATS, Some(ty)) => repeats::take_column(bytes, rows, boxes, ty).ok_or(DAMAGED),
         (size @ 1..=8, ty) => {
             let packed = bytes.split_off(..rows * usize::from(size)).ok_or(DAMAGED)?;
             let number = |bytes: &[u8]| bytes.iter().rfold(0, |n, byte| n << 8 | u64::from(*byte));

@@ -6,6 +6,7 @@
 //! columns  one for each word of a row, if there are rows: variables, counts, extremes
 //!            1..=8, then that many little-endian bytes a row: a count, or a plain word in zigzag
 //!            VALUES, then a postcard Value a row: for a column with a NULL or a boxed value
+//!            or the form of `repeats.rs`, if its rows share a long text
 //! sums     a postcard ExactSum for each sum of each row
 //! ```
 //!
@@ -15,10 +16,10 @@
 use serde::Serialize;
 use skewproof_query::Type;
 
-use crate::Inputs;
 use crate::columns::Columns;
 use crate::plan::Relation;
 use crate::word::{SIGN, Word, are_plain};
+use crate::{Inputs, repeats};
 
 pub(crate) const VALUES: u8 = 9;
 
@@ -75,6 +76,7 @@ impl Inputs {
             }
             None => put_column(out, words, |count| count),
             Some(_) if are_plain(words.iter().copied()) => put_column(out, words, zigzag),
+            Some(ty) if repeats::put_column(out, words, &self.boxes, ty) => {}
             Some(ty) => {
                 out.push(VALUES);
                 (words.iter()).for_each(|&word| put(out, &self.boxes.value(word, ty)));

@@ -272,6 +272,15 @@ impl Dictionary {
         self.words.len()
     }
 
+    /// The words of all those values.
+    pub fn words(&self) -> RowSet {
+        let mut all = RowSet::default();
+        self.words
+            .iter()
+            .for_each(|(_, word)| _ = all.insert(*word));
+        all
+    }
+
     /// Drops the values whose words are not in `used`. Later values take those words.
     pub fn retain(&mut self, used: &RowSet) {
         self.new_extremes = 0;

@@ -107,6 +107,16 @@ impl Cell {
         });
     }
 
+    /// Gives up any round that has begun, and runs one that freezes all that it can and thaws nothing.
+    pub(super) fn freeze_at_once(&mut self) {
+        self.cold_mut().round = None;
+        self.begin_freezing(1.0);
+        if let Some(round) = &mut self.cold_mut().round {
+            (round.melted_rows, round.stage) = (0, Stage::Melt(0));
+        }
+        self.freeze(usize::MAX);
+    }
+
     /// Thaws what is left of each table's sparsest segment, so that its space is freed although no
     /// round may begin. That takes memory, so it waits until the last such segment has gone, and
     /// leaves one whose rows are many beside the hot ones.

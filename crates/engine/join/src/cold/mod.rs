@@ -9,8 +9,9 @@
 //!    stored.
 //! 2. For a star's hot fact row, no row of a dimension is frozen, nor the row that it would link to as
 //!    its output. Those are thawed before a fact row is linked, and freeze only after it.
-//! 3. Before a change to a dimension's row is joined, all its fact rows are hot. In any other node, so
-//!    are all the rows that agree with the change on the variables that every source has.
+//! 3. Before a change to a dimension's row is joined, all its fact rows are hot, or the change is
+//!    [owed](fan_out) to the others. In any other node, all the rows are hot that agree with the change on
+//!    the variables that every source has, unless it is owed to them likewise.
 //! 4. A row thaws before it loses a pane that is in some term, or is forgotten as a deletion.
 //!
 //! Side factors stay hot, so a change to one thaws nothing. So do the last node of a ranked view, and a
@@ -22,15 +23,18 @@
 //! | `layout`, `tier`, `directory`, `spans`, `segment`, `liveness`, `sides`, `cache`, `places` | what stays in memory |
 //! | `pace`, `quiet`, `freeze`, `writer`, `sorter` | the way out |
 //! | `search`, `thaw`, `due`, `moved` | the way back |
+//! | `fan_out`, `borrowed`, `relief` | how one version works on more rows than fit in memory |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
 //! | `results`, `attach` | how a saved cell comes back without being joined again |
 
 mod attach;
 mod block;
+mod borrowed;
 mod cache;
 mod column;
 mod directory;
 mod due;
+mod fan_out;
 mod file;
 mod footer;
 mod freeze;
@@ -43,6 +47,7 @@ mod pages;
 mod places;
 mod quiet;
 mod record;
+mod relief;
 mod results;
 mod search;
 mod segment;
@@ -60,10 +65,13 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use attach::Attaching;
+pub(crate) use fan_out::Owed;
 pub use file::{MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes, unless_absent};
 pub use pace::{Allowance, Freezer};
 pub(crate) use pages::FrozenPage;
 pub(crate) use record::RecordReader;
+pub use relief::ThawLimit;
+pub(crate) use relief::Thawing;
 pub(crate) use results::ResultsPage;
 pub(crate) use search::{Address, Sought};
 pub(crate) use tier::Tier;
@@ -229,6 +237,7 @@ impl Cell {
         let Some(cold) = &mut self.cold else {
             return;
         };
+        self.thawing.bytes = 0;
         cold.seals += 1;
         cold.marks.pop_if(|mark| mark.0 == version);
         cold.marks.push((version, cold.seals));

@@ -6,8 +6,8 @@
 
 use std::sync::Arc;
 
-use super::Shelf;
 use super::layout::can_freeze;
+use super::{Shelf, ThawLimit};
 use crate::Cell;
 
 /// Rows that can freeze get at least one part in this many of the allowance.
@@ -36,6 +36,9 @@ const BYTES_AN_EFFORT: usize = 8;
 /// Past the allowance it goes this many times as fast, and from this share on the task waits for its end.
 const HASTE: usize = 4;
 const WAITS_FROM: f64 = 1.1;
+/// A version may thaw one part in this many of the allowance, or this many bytes, before rows freeze again.
+const THAWED_DIVISOR: usize = 4;
+const LEAST_THAWED_BYTES: usize = 16 << 20;
 
 /// What one cell may hold, and where the rest goes.
 #[derive(Clone)]
@@ -44,6 +47,16 @@ pub struct Allowance {
     pub bytes: usize,
     /// It takes the segments.
     pub shelf: Arc<dyn Shelf>,
+}
+
+impl Allowance {
+    /// What the cell may hold in the middle of a task.
+    pub fn thaw_limit(&self) -> ThawLimit {
+        ThawLimit {
+            step_bytes: LEAST_THAWED_BYTES.max(self.bytes / THAWED_DIVISOR),
+            hot_bytes: (self.bytes as f64 * WAITS_FROM) as usize,
+        }
+    }
 }
 
 impl Cell {

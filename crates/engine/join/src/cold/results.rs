@@ -22,13 +22,16 @@ use super::record::terms_at;
 use super::{put, take};
 use crate::page::Content;
 use crate::plan::{Ledger, Relation};
+use crate::repeats::Repeats;
 use crate::signed::Totals;
 use crate::storage::{Block, STRIDE, Width};
-use crate::word::{Boxes, Word};
+use crate::word::{Boxes, Word, is_boxed};
 use crate::{Cell, Malformed, Page, saved};
 
 /// Stands for the next of a page's values.
 const BOXED: Word = 1;
+/// This word and the boxed ones after it stand for the page's first value and those after it, once more.
+const REPEATED: Word = 2;
 const UNFIT: Malformed =
     Malformed("saved results have the encoding or the columns of another build");
 
@@ -114,11 +117,12 @@ impl ResultsPage {
                 rest.terms.extend(candidates.by_ref().take(extremes));
             }
         }
-        let row_words = keys + width.words;
+        let (row_words, mut repeats) = (keys + width.words, Repeats::default());
         visit_values(relation, (&mut words, row_words), &mut rest.terms, |word| {
             if let Some(value) = self.boxes.get(*word) {
-                rest.values.push(value.clone());
-                *word = BOXED;
+                let earlier = repeats.earlier(value, rest.values.len() as u32);
+                rest.values.extend(earlier.is_none().then(|| value.clone()));
+                *word = earlier.map_or(BOXED, |place| REPEATED + Word::from(place));
             }
         });
         let mut out = Vec::new();
@@ -220,10 +224,13 @@ impl Cell {
         }
         let (rest, width): (Rest, _) = (take(bytes), Width::of_words(relation.keys.len()) + width);
         let (mut words, mut terms, sums) = (take_table(bytes), rest.terms, rest.sums);
-        let mut values = rest.values.iter();
+        let (mut values, mut interned) = (rest.values.iter(), Vec::new());
         visit_values(relation, (&mut words, width.words), &mut terms, |word| {
             if let Some(value) = (*word == BOXED).then(|| values.next()).flatten() {
                 *word = self.dictionary.intern(value);
+                interned.push(*word);
+            } else if is_boxed(*word) {
+                *word = interned[(*word - REPEATED) as usize];
             }
         });
         Ok(Results {

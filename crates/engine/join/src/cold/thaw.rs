@@ -8,6 +8,7 @@ use super::block::PackedBlock;
 use super::directory::SLOTS;
 use super::layout::{Layout, Role, links_to_output, shared_columns, table_number};
 use super::record::{NEVER, RecordReader, due_of, terms_at};
+use super::relief::THAWED_ROW_BYTES;
 use super::search::{Address, Sought};
 use crate::Cell;
 use crate::delta::{IntersectionCache, link_facts};
@@ -15,7 +16,14 @@ use crate::storage::{Batch, Block, NO_ROW, STRIDE, Width};
 use crate::word::{Word, is_boxed};
 
 /// A row of a block, which may be live.
-type Found = (Address, Arc<PackedBlock>, usize);
+pub(super) type Found = (Address, Arc<PackedBlock>, usize);
+
+/// About the memory that some rows take once they are hot.
+pub(super) fn thawed_bytes(rows: &[Found]) -> usize {
+    rows.iter()
+        .map(|(_, block, row)| THAWED_ROW_BYTES + block.tail(*row).len())
+        .sum()
+}
 
 impl Cell {
     /// Thaws a relation's rows that have the keys of some rows of input. Those have the variables of the
@@ -46,7 +54,7 @@ impl Cell {
     }
 
     /// Thaws the rows that have at most a stride of whole keys. Those that are hot count as written.
-    fn thaw_keys(&mut self, table: usize, keys: &[Word]) {
+    pub(super) fn thaw_keys(&mut self, table: usize, keys: &[Word]) {
         let Some(tier) = &self.cold().tiers[table] else {
             return;
         };
@@ -86,8 +94,7 @@ impl Cell {
         let Some(tier) = self.frozen_tier(table).filter(|_| len > 0) else {
             return;
         };
-        let ordinal = |word: &Word| tier.layout.ordinal(*word, self.dictionary.boxes());
-        let ordinals = &Vec::from_iter(keys.iter().map(ordinal));
+        let ordinals = &self.ordinals(table, keys);
         let (sought, mut found) = (
             Sought {
                 columns,
@@ -110,60 +117,76 @@ impl Cell {
                 tier.blocks_in(sought, &Vec::from_iter(newest)),
                 vec![false; len],
             );
-            self.cold().search(tier, sought, &blocks, |it| {
-                let liveness = &tier.segments[it.address.segment].liveness;
-                let is_live =
-                    |row: &usize| liveness.is_live(tier.position(it.address, it.block, *row));
-                for row in it.rows.clone().filter(is_live) {
-                    found.push((it.address, Arc::clone(it.block), row));
-                    // Other boxed values may have the same ordinal.
-                    let mut key = ordinals[it.key * columns.len()..][..columns.len()].iter();
-                    is_found[it.key] = is_whole && !key.any(|it| is_boxed(*it));
-                }
+            self.visit_live(table, sought, &blocks, |key, row| {
+                found.push(row);
+                // Other boxed values may have the same ordinal.
+                let mut words = ordinals[key * columns.len()..][..columns.len()].iter();
+                is_found[key] = is_whole && !words.any(|it| is_boxed(*it));
             });
             keys.retain(|(key, slots)| !is_found[*key] && !slots.is_empty());
             at_once *= 4;
         }
         self.tier_mut(table).enter_wanted_listing();
-        self.thaw(table, found);
+        self.thaw(table, found, |_| {});
     }
 
-    /// Thaws what some changed rows of a node's source are about to be joined with.
-    pub(crate) fn thaw_partners(&mut self, number: usize, source: usize, rows: &[u32]) {
+    pub(super) fn ordinals(&self, table: usize, keys: &[Word]) -> Vec<Word> {
+        let (layout, boxes) = (&self.tier(table).layout, self.dictionary.boxes());
+        keys.iter()
+            .map(|word| layout.ordinal(*word, boxes))
+            .collect()
+    }
+
+    /// Shows `visit` each live row of some blocks that has a sought key, with the number of that key.
+    fn visit_live(
+        &self,
+        table: usize,
+        sought: Sought<'_>,
+        blocks: &[(Address, usize)],
+        mut visit: impl FnMut(usize, Found),
+    ) {
+        let tier = self.tier(table);
+        self.cold().search(tier, sought, blocks, |it| {
+            let liveness = &tier.segments[it.address.segment].liveness;
+            let is_live = |row: &usize| liveness.is_live(tier.position(it.address, it.block, *row));
+            for row in it.rows.clone().filter(is_live) {
+                visit(it.key, (it.address, Arc::clone(it.block), row));
+            }
+        });
+    }
+
+    /// All those rows.
+    pub(super) fn live_rows(
+        &self,
+        table: usize,
+        sought: Sought<'_>,
+        blocks: &[(Address, usize)],
+    ) -> Vec<Found> {
+        let mut found = Vec::new();
+        self.visit_live(table, sought, blocks, |_, row| found.push(row));
+        found
+    }
+
+    /// Thaws what some changed rows of a node's source are about to be joined with, unless it is a dimension.
+    pub(super) fn thaw_partners(&mut self, number: usize, source: usize, rows: &[u32]) {
         let program = Arc::clone(&self.program);
         let node = &program.nodes[number];
         let own = node.sources[source].table;
-        let Some(star) = &node.star else {
-            let columns = shared_columns(node, source);
-            let keys = self.columns_of(own, rows, &columns);
-            let mut distinct = Vec::from_iter(keys.chunks_exact(columns.len().max(1)));
-            distinct.sort_unstable();
-            distinct.dedup();
-            for other in (0..node.sources.len()).filter(|other| *other != source) {
-                let (table, columns) = (node.sources[other].table, shared_columns(node, other));
-                self.thaw_matching(table, &columns, &distinct.concat(), distinct.len());
-            }
-            return;
-        };
-        let Some(dimension) = star.dimensions.iter().find(|it| it.source == source) else {
+        if node.star.is_some() {
             return self.link_new_facts(number);
-        };
-        let usage = &mut self.tables[own].usage;
-        let unsure = Vec::from_iter(
-            rows.iter()
-                .copied()
-                .filter(|row| usage.note_all_children(*row)),
-        );
-        let keys = self.columns_of(own, &unsure, &Vec::from_iter(0..dimension.columns.len()));
-        self.thaw_matching(
-            node.sources[star.fact].table,
-            &dimension.columns,
-            &keys,
-            unsure.len(),
-        );
+        }
+        let columns = shared_columns(node, source);
+        let keys = self.columns_of(own, rows, &columns);
+        let mut distinct = Vec::from_iter(keys.chunks_exact(columns.len().max(1)));
+        distinct.sort_unstable();
+        distinct.dedup();
+        for other in (0..node.sources.len()).filter(|other| *other != source) {
+            let (table, columns) = (node.sources[other].table, shared_columns(node, other));
+            self.thaw_matching(table, &columns, &distinct.concat(), distinct.len());
+        }
     }
 
-    fn columns_of(&self, table: usize, rows: &[u32], columns: &[usize]) -> Vec<Word> {
+    pub(super) fn columns_of(&self, table: usize, rows: &[u32], columns: &[usize]) -> Vec<Word> {
         let mut words = Vec::with_capacity(rows.len() * columns.len());
         for row in rows.iter().map(|&row| self.tables[table].rows.words(row)) {
             words.extend(columns.iter().map(|&column| row[column]));
@@ -211,10 +234,16 @@ impl Cell {
         };
         let rows = (0..block.rows).filter(|&row| test(&block, row) && is_live(row));
         let found = Vec::from_iter(rows.map(|row| (address, Arc::clone(&block), row)));
-        self.thaw(table, found);
+        self.thaw(table, found, |_| {});
     }
 
-    fn thaw(&mut self, table: usize, mut found: Vec<Found>) {
+    /// Thaws those of some rows that are still live, and shows `note` their hot rows.
+    pub(super) fn thaw(
+        &mut self,
+        table: usize,
+        mut found: Vec<Found>,
+        mut note: impl FnMut(&[u32]),
+    ) {
         let (seal, tier) = (self.next_seal_for(table), self.tier_mut(table));
         found.retain(|(address, block, row)| {
             let position = tier.position(*address, block, *row);
@@ -225,7 +254,10 @@ impl Cell {
         let layout = Arc::clone(&tier.layout);
         for stride in found.chunks(STRIDE) {
             skewproof_slice::spend(stride.len());
-            self.restore(table, &layout, stride);
+            self.thawing.bytes += thawed_bytes(stride);
+            let rows = &mut [0; STRIDE];
+            self.restore(table, &layout, stride, rows);
+            note(&rows[..stride.len()]);
             self.numbered_mut(table).update_lookups();
             match layout.role {
                 Role::Fact { node } => self.link_new_facts(node),
@@ -235,8 +267,14 @@ impl Cell {
         }
     }
 
-    /// Makes hot rows of at most a stride of records.
-    fn restore(&mut self, table: usize, layout: &Layout, found: &[Found]) {
+    /// Makes hot rows of at most a stride of records, and notes their numbers in `rows`.
+    fn restore(
+        &mut self,
+        table: usize,
+        layout: &Layout,
+        found: &[Found],
+        rows: &mut [u32; STRIDE],
+    ) {
         let mut records = Block::new(layout.width);
         records.resize(found.len());
         let mut panes = vec![Block::default(); layout.relations.len()];
@@ -256,7 +294,7 @@ impl Cell {
                     totals.restore(extremes, &relation.layout, boxes);
             }
         }
-        let (key, rows) = (Width::of_words(layout.keys), &mut [0; STRIDE]);
+        let key = Width::of_words(layout.keys);
         let rows = self.numbered_mut(table).locate(records.batch(), rows);
         for ((alias, relation), panes) in layout.relations.iter().zip(&panes) {
             if relation.has_slices {

@@ -80,6 +80,14 @@ impl StarJoin<'_, '_> {
         self.buffers.pairs = pairs;
     }
 
+    /// Joins only these pairs, each of a row of a dimension's change and a fact row that has its key.
+    pub fn run_pairs(&mut self, source: usize, pairs: &[(u32, u32)]) {
+        for stride in pairs.chunks(STRIDE) {
+            let stride = stride.iter().map(|&(change, fact)| Pair::new(change, fact));
+            self.join(source, &mut stride.collect());
+        }
+    }
+
     /// Pairs each of a dimension's rows that is full with the first row of its chain. Most chains
     /// end there, and what is left of the others is returned, each with its row of the change.
     /// Rows whose chains are long enough for a heavy key are only selected.

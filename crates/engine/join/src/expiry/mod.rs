@@ -95,10 +95,14 @@ impl Cell {
         self.now = self.now.max(time_micros);
         self.expire_hot_rows();
         while self.cold.is_some() && !self.program.view.ranges.is_empty() {
-            let vacancies = self.factors[0].table.vacancies();
             // The rows that a join has thawed may be due too.
             let has_due = |panes: &Panes| panes.slots.calendar.has_due(self.now);
-            if !self.panes.iter().flatten().any(has_due) && !self.thaw_some_due(self.now) {
+            let has_due = self.panes.iter().flatten().any(has_due);
+            if !has_due {
+                self.relieve(&crate::storage::RowSet::default());
+            }
+            let vacancies = self.factors[0].table.vacancies();
+            if !has_due && !self.thaw_some_due(self.now) {
                 break;
             }
             self.expire_hot_rows();

@@ -72,6 +72,8 @@ pub(crate) struct HeavyKeys {
     next_id: u64,
     /// Whether the changes being joined are those that make some keys light, at the end of a version.
     pub is_settling: bool,
+    /// Whether the keys being joined may have frozen fact rows, so that none can become heavy.
+    pub lacks_facts: bool,
 }
 
 impl HeavyKeys {
@@ -84,6 +86,7 @@ impl HeavyKeys {
             candidates: Map::default(),
             next_id: 0,
             is_settling: false,
+            lacks_facts: false,
         }
     }
 
@@ -147,7 +150,10 @@ impl HeavyKeys {
         let is_eligible = self.relation().is_none_or(|relation| relation == key.0);
         let credit = self.candidates.entry(key).or_default();
         *credit = self.policy.earn(*credit, fan_out);
-        is_eligible && *credit >= self.policy.price && !self.active.contains_key(&key)
+        is_eligible
+            && !self.lacks_facts
+            && *credit >= self.policy.price
+            && !self.active.contains_key(&key)
     }
 
     /// Makes a key heavy, given its row of the dimension's table. The caller must add its coefficients.

@@ -24,7 +24,6 @@ pub(crate) struct Collector {
 }
 
 /// The boxed words that are in use.
-#[derive(Default)]
 pub(crate) struct Used(RowSet);
 
 impl Used {
@@ -70,8 +69,8 @@ impl Used {
 
 impl Cell {
     /// Collects if that is due, now that `removed` more rows have been removed. That is `None` if
-    /// rows never leave.
-    pub(crate) fn collect_values(&mut self, removed: Option<usize>) {
+    /// rows never leave. The words in `kept` stay in any case.
+    pub(crate) fn collect_values(&mut self, removed: Option<usize>, kept: &RowSet) {
         self.collector.removed += removed.unwrap_or(0);
         let values = self.dictionary.len();
         let suspects = match removed {
@@ -91,7 +90,7 @@ impl Cell {
         {
             return;
         }
-        let used = self.used_values();
+        let used = self.used_values(kept);
         self.dictionary.retain(&used.0);
         // Cached intersections are named by words, which may now come to mean other values.
         self.intersections.fill_with(IntersectionCache::default);
@@ -121,8 +120,8 @@ impl Cell {
     }
 
     /// The keys of lookups and of the least failures need no marking: other rows hold their words.
-    fn used_values(&self) -> Used {
-        let mut used = Used::default();
+    fn used_values(&self, kept: &RowSet) -> Used {
+        let mut used = Used(kept.clone());
         for (number, relation) in self.program.relations.iter().enumerate() {
             let (keys, place, layout) = (relation.keys.len(), relation.place, &relation.layout);
             if let Home::Factor(factor) = relation.home {

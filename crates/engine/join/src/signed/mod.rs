@@ -43,10 +43,11 @@ pub(crate) use totals::{Step, Totals};
 
 use self::changes::{Changes, Stride};
 use crate::Cell;
+use crate::cold::Owed;
 use crate::delta::{Buffers, DeltaJoin, Output, Postponed, Replacement, StarJoin};
 use crate::payload::with_form;
-use crate::plan::{Home, Ledger, Relation};
-use crate::storage::{Batch, STRIDE, Width};
+use crate::plan::{Home, Ledger, Node, Relation};
+use crate::storage::{Batch, STRIDE, Table, Width};
 use crate::word::Boxes;
 
 /// What a cell keeps beside the rows of a relation that can shrink, or that feeds one.
@@ -113,6 +114,7 @@ impl Cell {
 
     /// Carries the edits to a relation all the way up the tree.
     pub(crate) fn propagate(&mut self, mut relation: usize) {
+        let mut debts = Vec::new();
         while let Home::Operand { node, source } = self.program.relations[relation].home
             && self.upkeep[relation].changes.len() > 0
         {
@@ -121,20 +123,37 @@ impl Cell {
                 Some(ranking) if node + 1 == self.program.nodes.len() => {
                     self.rank_changes(ranking, relation, node);
                 }
-                _ if self.cold.is_some() => self.thaw_and_join_changes(relation, node, source),
-                _ => self.join_changes(relation, node, source, None),
+                _ if self.cold.is_some() => {
+                    debts.extend(self.thaw_and_join_changes(relation, node, source))
+                }
+                _ => self.join_changes(relation, node, source, None, None),
             }
             relation = self.program.nodes[node].output;
         }
+        self.settle(&debts);
     }
 
-    fn thaw_and_join_changes(&mut self, relation: usize, node: usize, source: usize) {
+    /// Returns what is still owed to frozen rows.
+    fn thaw_and_join_changes(
+        &mut self,
+        relation: usize,
+        node: usize,
+        source: usize,
+    ) -> Option<Owed> {
         let rows = self.upkeep[relation].changes.rows().to_vec();
-        rows.chunks(STRIDE)
-            .for_each(|rows| self.thaw_partners(node, source, rows));
+        let mut owed = rows
+            .chunks(STRIDE)
+            .find_map(|rows| self.thaw_or_owe(relation, rows));
         let (output, mut postponed) = (self.program.nodes[node].output, Vec::new());
         let may_postpone = self.frozen_table_of(output).map(|_| &mut postponed);
-        self.join_changes(relation, node, source, may_postpone);
+        self.heavy.lacks_facts = owed.is_some();
+        self.join_changes(relation, node, source, may_postpone, owed.as_mut());
+        self.heavy.lacks_facts = false;
+        self.replace_postponed(output, postponed);
+        owed
+    }
+
+    fn replace_postponed(&mut self, output: usize, postponed: Vec<Postponed>) {
         for Postponed {
             before,
             after,
@@ -148,6 +167,52 @@ impl Cell {
         }
     }
 
+    /// Replaces the terms of an owed change. In a star those are of some `pairs` of a change and a fact row.
+    pub(crate) fn replace_owed(&mut self, owed: &Owed, pairs: &[(u32, u32)]) {
+        let (program, node) = (&*self.program, &self.program.nodes[owed.node]);
+        let (number, mut postponed) = (node.output, Vec::new());
+        let may_postpone = self.frozen_table_of(number).map(|_| &mut postponed);
+        let (tables, later) = split_after(node, &mut self.tables);
+        let (later, above) = ((tables.len(), later), &mut self.upkeep[number]);
+        let (relation, change) = (owed.relation, owed.change.batch());
+        let buffers = &mut Buffers::new(program.relations[number].delta_shape().width);
+        let output = &mut Output::Replace(Replacement {
+            target: Target::new(program, number, later, &mut self.factors, above),
+            before: owed.before.batch(),
+            steps: &owed.steps,
+            postponed: may_postpone,
+        });
+        match &node.star {
+            Some(star) => StarJoin {
+                program,
+                node,
+                star,
+                tables,
+                heavy: &mut self.heavy,
+                boxes: self.dictionary.boxes(),
+                relation,
+                change,
+                buffers,
+                output,
+            }
+            .run_pairs(owed.source, pairs),
+            None => DeltaJoin {
+                program,
+                node,
+                tables,
+                dictionary: &mut self.dictionary,
+                intersections: &mut self.intersections[owed.node],
+                least_failures: &mut self.least_failures,
+                relation,
+                change,
+                buffers,
+                output,
+            }
+            .run(owed.source, &owed.rows),
+        }
+        self.replace_postponed(number, postponed);
+    }
+
     /// Replaces, in a node's relation, every term that an edited row of one operand is in.
     fn join_changes(
         &mut self,
@@ -155,15 +220,14 @@ impl Cell {
         node: usize,
         source: usize,
         mut postponed: Option<&mut Vec<Postponed>>,
+        mut owed: Option<&mut Owed>,
     ) {
         let (program, intersections) = (&*self.program, &mut self.intersections[node]);
         let node = &program.nodes[node];
         let Ok([own, above]) = self.upkeep.get_disjoint_mut([relation, node.output]) else {
             unreachable!("no relation is its own operand");
         };
-        // A node's tables all come before those of the nodes above it.
-        let end = node.sources.iter().map(|source| source.table + 1).max();
-        let (tables, later) = self.tables.split_at_mut(end.unwrap_or(0));
+        let (tables, later) = split_after(node, &mut self.tables);
         let table = node.sources[source].table;
         let buffers = &mut Buffers::new(program.relations[node.output].delta_shape().width);
         let mut stride = Stride::new(program, relation, &node.sources[source]);
@@ -172,6 +236,13 @@ impl Cell {
             let is_heavy = (self.heavy.relation() == Some(relation)).then_some(is_heavy);
             stride.fill(&mut own.changes, first, &mut tables[table], is_heavy);
             let ([before, change], steps) = (stride.payloads(), stride.steps());
+            if let Some(owed) = &mut owed {
+                owed.add(
+                    (&tables[table], stride.rows()),
+                    change,
+                    Some((before, steps)),
+                );
+            }
             let later = (tables.len(), &mut *later);
             let output = &mut Output::Replace(Replacement {
                 target: Target::new(program, node.output, later, &mut self.factors, above),
@@ -211,4 +282,10 @@ impl Cell {
         own.changes.clear();
         tables[table].update_lookups();
     }
+}
+
+/// A node's tables and all before them, and the rest. Those of the nodes above it are among the rest.
+fn split_after<'a>(node: &Node, tables: &'a mut [Table]) -> (&'a mut [Table], &'a mut [Table]) {
+    let end = node.sources.iter().map(|source| source.table + 1).max();
+    tables.split_at_mut(end.unwrap_or(0))
 }

@@ -1,6 +1,6 @@
 //! A set of row numbers, at one bit for each row of the table.
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct RowSet {
     words: Vec<u64>,
 }

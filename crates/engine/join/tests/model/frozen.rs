@@ -309,3 +309,51 @@ fn a_cell_that_may_freeze_no_more_still_frees_its_sparse_segments() {
     let [reclaimed, plain] = cells.map(|mut cell| answer(&mut cell, 60));
     assert!(reclaimed == plain);
 }
+
+#[test]
+fn an_event_of_a_key_with_many_frozen_rows_thaws_only_a_few_at_a_time() {
+    // The first is a star, and the second is searched.
+    for keys in ["u.b", "u.b, j.c"] {
+        check_event_of_a_large_key(&format!(
+            "SELECT {keys}, COUNT(*), MAX(u.c) FROM s0 u, s1 j WHERE u.a = j.a GROUP BY {keys}"
+        ));
+    }
+}
+
+fn check_event_of_a_large_key(select: &str) {
+    let of_one_key = |cell: &Cell, alias: usize, rows: i64| {
+        let (program, rng) = (cell.program(), &mut StdRng::seed_from_u64(0));
+        let stream = &program.view().aliases[alias].stream;
+        let records = Vec::from_iter((0..rows).map(|row| {
+            let mut record = draw::record(rng, stream, 2);
+            record[..3].clone_from_slice(&[0, row, row].map(Value::Int));
+            record
+        }));
+        program.project(alias, &[draw::batch(stream, &records)])
+    };
+    let limit = skewproof_join::ThawLimit {
+        step_bytes: 1 << 20,
+        hot_bytes: 0,
+    };
+    let [limited, plain] = [Some(limit), None].map(|limit| {
+        let mut cell = Cell::new(Program::new(draw::view(select)));
+        cell.insert(&of_one_key(&cell, 0, 2 * TASKS));
+        cell.insert(&of_one_key(&cell, 1, 1));
+        cell.use_shelf(Arc::new(MemoryShelf));
+        cell.begin_freezing(1.0);
+        cell.freeze(usize::MAX);
+        for version in 0..80 {
+            cell.seal(version);
+            cell.retain(version, &[]);
+        }
+        cell.limit_thawing(limit);
+        cell.insert(&of_one_key(&cell, 1, 1));
+        (
+            cell.state_bytes(),
+            answer(&mut cell, 80),
+            cell.at(79).map(read_all),
+        )
+    });
+    assert!(limited.0 * 4 < plain.0, "{} of {}", limited.0, plain.0);
+    assert!(limited.1 == plain.1 && limited.2 == plain.2);
+}

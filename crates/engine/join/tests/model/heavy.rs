@@ -39,6 +39,7 @@ impl Coverage {
     ) {
         let policy = policy(&mut rng);
         let mut run = Run::with_policy(rng, draw::view(select), policy);
+        run.frost.only_between_joins();
         let (mut ever, mut now) = (BTreeSet::new(), BTreeSet::new());
         for version in 1..=versions {
             run.insert(max_records, domain);

@@ -61,3 +61,35 @@ fn a_page_of_other_types_or_a_later_encoding_or_that_is_cut_short_is_refused() {
     let refusal = program.read_saved(0, &page).unwrap_err();
     assert!(refusal.to_string().contains("a later build"));
 }
+
+#[test]
+fn a_long_text_that_rows_share_is_saved_and_sent_once() {
+    let (program, _) = example("BIGINT");
+    let stream = &program.view().aliases[0].stream;
+    let text = |k: i64| match k % 3 {
+        0 => Value::Null,
+        kind => kind.to_string().repeat(1000).as_str().into(),
+    };
+    let columns: [fn(i64) -> Value; 3] = [Value::Int, text, Value::Int];
+    let arrays = (stream.columns.iter().zip(columns))
+        .map(|(column, value)| to_array(column.ty, &Vec::from_iter((0..500).map(value))).unwrap());
+    let batch = RecordBatch::try_new(stream.schema(), arrays.collect()).unwrap();
+    let stored = |inputs: &Inputs| {
+        let mut cell = skewproof_join::Cell::new(program.clone());
+        cell.insert(inputs);
+        cell.seal(1);
+        (
+            crate::read_all(cell.at(1).unwrap()),
+            cell.snapshot().pop().unwrap().inputs(),
+        )
+    };
+    let (answer, page) = stored(&program.project(0, &[batch]));
+    let (rows, mut saved, mut sent) = (Vec::from_iter(0..500), Vec::new(), Vec::new());
+    page.save(&rows, &mut saved);
+    program
+        .read_saved(0, &saved)
+        .unwrap()
+        .encode(&rows, &mut sent);
+    assert!(saved.len().max(sent.len()) < 20_000);
+    assert!(stored(&program.decode(0, &sent).unwrap()).0 == answer);
+}
