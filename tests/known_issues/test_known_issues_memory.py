@@ -1,21 +1,55 @@
-"""Uses of memory that are not bounded yet. Each test states what should hold, at a size that is safe to run."""
+"""Uses of memory that are not bounded yet. Each test states what should hold, at a size that is safe to run.
 
-import re
+See journal/bug-swollen-requests.md and journal/bug-hot-key-thawed-all.md.
+"""
+
+import contextlib
+import os
+import subprocess
 from pathlib import Path
 
-from support.harness import Cluster, eventually, ndjson
-from support.stalls import known_issue
+from support.harness import Cluster, ndjson
+from support.stalls import known_issue, memory_mib, peak_memory_mib
 
 
-@known_issue("a checkpoint writes a shared value once for each row")
-def test_a_checkpoint_of_a_small_table_takes_little_memory(tmp_path: Path) -> None:
-    """See journal/bug-repeated-values.md."""
+@known_issue("a page ends only after a whole stride of groups")
+def test_a_read_of_long_lists_takes_little_of_a_workers_memory(tmp_path: Path) -> None:
     with Cluster(tmp_path, workers=1) as cluster:
-        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, doc TEXT)")
-        for first in range(0, 4000, 100):
-            cluster.produce("t", "p", first, ndjson({"k": k, "doc": "a" * 30_000} for k in range(first, first + 100)))
-        cluster.await_rows("SELECT count(*) FROM t", [(4000,)])
-        [(version,)] = cluster.sql("SELECT current_version()")
-        eventually(lambda: cluster.sql(f"SELECT 1 FROM skewproof.checkpoints WHERE view = 't' AND version >= {version}"))
-        status = Path(f"/proc/{cluster.node('worker-0')['pid']}/status").read_text()
-        assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10 < 300
+        cluster.sql("CREATE STREAM events (k INT); CREATE STREAM docs (k INT, doc TEXT)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT k, string_agg(doc, ',') FROM events JOIN docs USING (k) GROUP BY k")
+        cluster.sql("INSERT INTO docs SELECT g - 1, repeat('a', 10000) FROM generate_series(1, 150) g")
+        cluster.sql("INSERT INTO events SELECT g % 150 FROM generate_series(1, 22500) g")
+        assert len(cluster.sql("SELECT * FROM v")) == 150
+        assert peak_memory_mib(cluster, "worker-0") < 400
+
+
+@known_issue("the pages of an export are in no pool")
+def test_exports_that_wait_for_their_clients_stay_within_the_memory_for_reads(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, contextlib.ExitStack() as connections:
+        command = cluster.node("gateway-0")["command"]
+        cluster.kill("gateway-0")
+        cluster.by_hand.append(subprocess.Popen([*command, "--memory-limit-mib", "128"]))
+        cluster.await_rows("SELECT 1", [(1,)])
+        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, note TEXT)")
+        cluster.sql("INSERT INTO t SELECT g, repeat('a', 200) || g FROM generate_series(1, 200000) g")
+        before = memory_mib(cluster, "gateway-0")
+        for _ in range(40):
+            connection = connections.enter_context(contextlib.closing(cluster.connect()))
+            connection.pgconn.send_query(b"SELECT * FROM t")
+            connection.pgconn.set_single_row_mode()
+            connection.pgconn.get_result()
+        assert memory_mib(cluster, "gateway-0") < before + 256
+
+
+@known_issue("a recovering view collects all the rows of its sources in memory")
+def test_a_view_of_a_frozen_table_recovers_in_little_memory(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--memory-limit-mib", 32, workers=1) as cluster:
+        cluster.sql("CREATE TABLE jobs (k BIGINT PRIMARY KEY, command TEXT); CREATE STREAM failures (k BIGINT)")
+        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*), max(command) FROM failures JOIN jobs USING (k)")
+        cluster.sql("INSERT INTO failures VALUES (59999)")
+        for first in range(0, 60_000, 1000):
+            cluster.produce("jobs", "p", first, ndjson({"k": first + k, "command": os.urandom(2500).hex()} for k in range(1000)))
+        cluster.await_rows("SELECT count FROM v", [(1,)])
+        cluster.kill("worker-0")
+        cluster.await_rows("SELECT count FROM v", [(1,)])
+        assert peak_memory_mib(cluster, "worker-0") < 350

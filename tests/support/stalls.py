@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from support.harness import is_running
+from support.harness import Cluster, is_running
 
 LONGEST_SECONDS = 90
 
@@ -27,6 +27,11 @@ def known_issue(reason):
 def memory_mib(cluster, node):
     status = Path(f"/proc/{cluster.node(node)['pid']}/status").read_text()
     return int(re.search(r"VmRSS:\s*(\d+)", status)[1]) >> 10
+
+
+def peak_memory_mib(cluster: Cluster, node: str) -> int:
+    status = Path(f"/proc/{cluster.node(node)['pid']}/status").read_text()
+    return int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10
 
 
 def cpu_seconds(cluster):

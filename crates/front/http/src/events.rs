@@ -15,10 +15,10 @@ use std::convert::Infallible;
 use std::io::{self, Write};
 use std::time::Duration;
 
-use axum::body::{Body, Bytes};
-use axum::extract::rejection::{BytesRejection, QueryRejection};
-use axum::extract::{FromRequest, Query, Request, State};
-use axum::http::{StatusCode, header};
+use axum::body::Body;
+use axum::extract::rejection::QueryRejection;
+use axum::extract::{Query, Request, State};
+use axum::http::header;
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -28,9 +28,10 @@ use skewproof_gateway::Client;
 use skewproof_postgres::Subscribing;
 use skewproof_query::{SqlError, Type, Value};
 use skewproof_serve::{Claim, Cursor, Subscription};
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep_until};
 
 use crate::Rejection;
+use crate::body::Bodies;
 use crate::guard::Caller;
 
 /// A comment is sent after this much silence, so that proxies keep the connection.
@@ -40,7 +41,6 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUERIES: usize = 10_000;
 /// A request that has compiled queries for this long lets other tasks run.
 const COMPILING_SLICE: Duration = Duration::from_micros(500);
-const BODY_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 /// Lets one request begin to compile in each turn of the scheduler. So when thousands reconnect
 /// together, they queue here, and not in front of the gateway's other tasks.
@@ -74,7 +74,7 @@ pub async fn get(
 }
 
 pub async fn post(
-    State(client): State<Client>,
+    State((client, bodies)): State<(Client, Bodies)>,
     Caller(user): Caller,
     request: Request,
 ) -> Result<Response, Rejection> {
@@ -82,10 +82,9 @@ pub async fn post(
     if request.uri().query().is_some_and(|it| !it.is_empty()) {
         return Err(Rejection::invalid(format!("{EXPECTED}, and no parameter")));
     }
-    let body = timeout(BODY_TIME_LIMIT, Bytes::from_request(request, &())).await;
-    let body = body.map_err(|_| Rejection::new(StatusCode::REQUEST_TIMEOUT, EXPECTED))?;
-    let body = body.map_err(|error: BytesRejection| Rejection::new(error.status(), error))?;
-    let ManyQueries { queries, every_ms } = serde_json::from_slice(&body)
+    let expects_continue = request.headers().contains_key(header::EXPECT);
+    let body = (bodies.read(&user, expects_continue, request.into_body())).await?;
+    let ManyQueries { queries, every_ms } = serde_json::from_slice(&body.bytes)
         .map_err(|error| Rejection::invalid(format!("{EXPECTED} ({error})")))?;
     if !(1..=MAX_QUERIES).contains(&queries.len()) {
         return Err(Rejection::invalid(format!(
@@ -126,7 +125,7 @@ async fn respond(
     }
     let mut yielded_at = Instant::now();
     for (index, sql) in queries {
-        let feed = Feed::start(&subscribing, index, &sql).await;
+        let feed = Feed::start(&subscribing, index, &sql, &mut memory).await;
         feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
         if yielded_at.elapsed() >= COMPILING_SLICE {
             tokio::task::yield_now().await;
@@ -215,8 +214,9 @@ impl Feed {
         subscribing: &Subscribing<'_>,
         index: Option<usize>,
         sql: &str,
+        memory: &mut Claim,
     ) -> Result<Self, Rejection> {
-        let (columns, subscription) = subscribing.to_text(sql).await?;
+        let (columns, subscription) = subscribing.to_text(sql, memory).await?;
         let mut names = BTreeSet::new();
         if let Some(column) = columns.iter().find(|column| !names.insert(&column.name)) {
             let error = "expected a name of its own, as a key in JSON: give it one with AS";

@@ -21,7 +21,7 @@ use std::sync::Arc;
 
 use axum::extract::{Request, State};
 use axum::http::{Method, StatusCode};
-use axum::routing::{MethodRouter, get};
+use axum::routing::{MethodRouter, get, post};
 use axum::serve::IncomingStream;
 use axum::{Router, middleware};
 use connections::AxumListener;
@@ -49,12 +49,15 @@ pub async fn serve(
 ) -> std::io::Result<()> {
     let users = gate.as_ref().map(|gate| gate.users.clone());
     let ingest = Arc::new(Ingest::new(client.clone(), users.clone()));
+    // Queries have a separate memory budget, so that readers cannot cause producers to be refused.
+    let bodies = body::Bodies::new();
+    let many_queries = post(events::post).with_state((client.clone(), bodies.clone()));
     let mut guarded = Router::new()
         // A POST is handled by `answer` below. These routes only give other methods their 405.
         .route("/v1/streams/{stream}/records", MethodRouter::new())
         .route(ingest::channel::PATH, MethodRouter::new())
-        .route("/v1/subscribe", get(events::get).post(events::post))
-        .merge(console::api(client.clone()))
+        .route("/v1/subscribe", get(events::get).merge(many_queries))
+        .merge(console::api(client.clone(), bodies))
         .fallback(async || Rejection::new(StatusCode::NOT_FOUND, "there is no such path"));
     if let Some(users) = users.clone() {
         guarded = guarded.layer(middleware::from_fn_with_state(users, guard::admit));

@@ -34,7 +34,7 @@ mod wire;
 mod write;
 
 pub use engine::QUERY_THREAD;
-pub use queries::Queries;
+pub use queries::{Answer, Queries};
 use skewproof_execute::Held;
 use skewproof_gateway::ReadMemory;
 use skewproof_query::{Column, Row};

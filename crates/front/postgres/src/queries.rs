@@ -17,6 +17,21 @@ use crate::{ResultSet, explain, tree_size};
 
 const TIME_LIMIT: Duration = Duration::from_secs(30);
 
+/// A statement's result, which counts against the gateway's limits until it is dropped.
+pub struct Answer(ResultSet);
+
+impl Answer {
+    /// Its columns.
+    pub fn columns(&self) -> &[Column] {
+        &self.0.columns
+    }
+
+    /// Its rows.
+    pub fn rows(&self) -> &[Row] {
+        &self.0.rows
+    }
+}
+
 /// Runs SELECT and EXPLAIN, and nothing that writes.
 pub struct Queries {
     client: Client,
@@ -32,19 +47,12 @@ impl Queries {
     }
 
     /// The columns of one statement, and its rows up to `most_rows`.
-    pub async fn run(
-        &self,
-        sql: &str,
-        most_rows: usize,
-        user: &str,
-    ) -> Result<(Vec<Column>, Vec<Row>), SqlError> {
+    pub async fn run(&self, sql: &str, most_rows: usize, user: &str) -> Result<Answer, SqlError> {
         let table = tree_size::within_limit(&self.client, sql, user, self.table(sql, most_rows));
         let table = tokio::time::timeout(TIME_LIMIT, table).await;
-        let ResultSet {
-            columns, mut rows, ..
-        } = table.map_err(|_| timed_out())??;
-        rows.truncate(most_rows);
-        Ok((columns, rows))
+        let mut table = table.map_err(|_| timed_out())??;
+        table.rows.truncate(most_rows);
+        Ok(Answer(table))
     }
 
     async fn table(&self, sql: &str, most_rows: usize) -> Result<ResultSet, SqlError> {

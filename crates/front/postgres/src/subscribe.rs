@@ -4,8 +4,8 @@ use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use skewproof_gateway::{Client, Marker};
-use skewproof_query::{Column, SessionZone, SqlError};
-use skewproof_serve::{Pace, Subscription};
+use skewproof_query::{Column, Expr, Selection, SessionZone, SqlError, Value};
+use skewproof_serve::{Claim, Pace, Subscription, values_bytes};
 use skewproof_sql::{Statement, ast};
 
 use crate::plans::{Planned, Plans, Setting, Shaped};
@@ -14,6 +14,8 @@ use crate::{system, tree_size};
 
 /// A subscription keeps its compiled selection, which is this many times smaller than its tree.
 pub(crate) const TREE_PER_SELECTION: usize = 8;
+/// The gateway and the cells hold about this many copies of a constant, in searches and in messages.
+const COPIES_OF_CONSTANTS: usize = 8;
 
 /// A crowd that reconnects sends a few shapes of text a hundred thousand times. A subscription knows
 /// fewer names than a session's read does, so their plans are kept apart.
@@ -47,8 +49,13 @@ impl<'a> Subscribing<'a> {
         tree_size::of(sql) / TREE_PER_SELECTION
     }
 
-    /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it.
-    pub async fn to_text(&self, sql: &str) -> Result<(Vec<Column>, Subscription), SqlError> {
+    /// Subscribes to `sql`: a SELECT, with or without SUBSCRIBE around it. Its constants are
+    /// first added to `memory`.
+    pub async fn to_text(
+        &self,
+        sql: &str,
+        memory: &mut Claim,
+    ) -> Result<(Vec<Column>, Subscription), SqlError> {
         let (shaped, catalog, settings) = (
             Shaped::of(sql, &[]),
             self.marker.catalog(),
@@ -58,6 +65,7 @@ impl<'a> Subscribing<'a> {
         if let Some(Planned::Rows(selection)) =
             shaped.as_ref().and_then(|it| PLANS.find(it, &setting))
         {
+            charge_constants(&selection, memory)?;
             let (columns, selection) = (selection.columns.clone(), Arc::unwrap_or_clone(selection));
             return Ok((
                 columns,
@@ -74,7 +82,9 @@ impl<'a> Subscribing<'a> {
                 },
                 _ => return Err(not_a_query()),
             };
-            let started = self.start(&query, &SessionZone::UTC, &pace).await?;
+            let started = self
+                .start(&query, &SessionZone::UTC, &pace, Some(memory))
+                .await?;
             // A subscription to a plain view has to end with that view.
             if let Some(shaped) = &shaped
                 && let Some((plan, free)) = SessionZone::UTC.bind(|| shaped.plan(&*catalog, &query))
@@ -93,7 +103,7 @@ impl<'a> Subscribing<'a> {
         query: &ast::Query,
         zone: &SessionZone,
     ) -> Result<(Vec<Column>, Subscription), SqlError> {
-        self.start(query, zone, &self.pace).await
+        self.start(query, zone, &self.pace, None).await
     }
 
     async fn start(
@@ -101,6 +111,7 @@ impl<'a> Subscribing<'a> {
         query: &ast::Query,
         zone: &SessionZone,
         pace: &Pace,
+        memory: Option<&mut Claim>,
     ) -> Result<(Vec<Column>, Subscription), SqlError> {
         if is_all_of_producers(query) {
             let subscription = self.client.subscribe_producers().await?;
@@ -114,11 +125,26 @@ impl<'a> Subscribing<'a> {
             }
             error
         })?;
+        memory.map_or(Ok(()), |memory| charge_constants(&selection, memory))?;
         let columns = selection.columns.clone();
         let subscription = self.marker.subscribe(selection, self.user, pace);
         let plain_views = skewproof_sql::plain_views_in(&catalog, query);
         Ok((columns, self.client.tie_to(subscription, plain_views)))
     }
+}
+
+/// A short text can fold into a long constant, as `repeat('a', 1000000)` does.
+fn charge_constants(selection: &Selection, memory: &mut Claim) -> Result<(), SqlError> {
+    let order = selection.order.iter().map(|key| &key.expr);
+    let exprs = (selection.filter.iter().chain(order)).chain(&selection.outputs);
+    let bytes = |node: &Expr| match node {
+        Expr::Literal(value, _) => {
+            values_bytes(std::slice::from_ref(value)).saturating_sub(size_of::<Value>())
+        }
+        _ => 0,
+    };
+    let bytes: usize = exprs.flat_map(Expr::nodes).map(bytes).sum();
+    memory.set(memory.bytes() + bytes * COPIES_OF_CONSTANTS)
 }
 
 fn not_a_query() -> SqlError {

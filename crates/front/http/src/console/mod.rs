@@ -3,6 +3,7 @@
 //! [`page`] holds only files, which a browser must be able to fetch before it has a token. All that
 //! tells anything about the cluster is in [`api`], and none of it writes.
 
+mod answer;
 mod connections;
 mod definition;
 mod errors;
@@ -19,10 +20,8 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
-use serde_json::json;
 use skewproof_gateway::Client;
 use skewproof_postgres::Queries;
-use skewproof_query::{Row, Value};
 
 use self::definition::Definition;
 use self::observer::Observer;
@@ -90,10 +89,8 @@ pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
 }
 
 /// What the console and Prometheus read.
-pub fn api<S: Clone + Send + Sync + 'static>(client: Client) -> Router<S> {
+pub fn api<S: Clone + Send + Sync + 'static>(client: Client, bodies: Bodies) -> Router<S> {
     let queries = Arc::new(Queries::new(client.clone()));
-    // Queries have a separate memory budget, so that readers cannot cause producers to be refused.
-    let bodies = Bodies::new();
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/views/{id}", get(definition).with_state(client.clone()))
@@ -144,14 +141,7 @@ async fn query(
         .read(&user, headers.contains_key(header::EXPECT), body)
         .await?;
     let sql = str::from_utf8(&body.bytes).map_err(|_| Rejection::invalid("expected UTF-8"))?;
-    let (columns, rows) = queries.run(sql, MAX_ROWS + 1, &user).await?;
-    let text = |(value, column): (&Value, &skewproof_query::Column)| {
-        (!value.is_null()).then(|| value.printed_as(column.ty).to_string())
-    };
-    let texts = |row: &Row| Vec::from_iter(row.iter().zip(&columns).map(text));
-    Ok(Json(json!({
-        "columns": Vec::from_iter(columns.iter().map(|column| &column.name)),
-        "rows": Vec::from_iter(rows.iter().take(MAX_ROWS).map(texts)),
-        "truncated": rows.len() > MAX_ROWS,
-    })))
+    let answer = queries.run(sql, MAX_ROWS + 1, &user).await?;
+    let headers = [(header::CONTENT_TYPE, "application/json")];
+    Ok((headers, answer::body(answer, MAX_ROWS)))
 }

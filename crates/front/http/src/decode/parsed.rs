@@ -41,6 +41,11 @@ impl Parsed {
         Some(())
     }
 
+    /// The size of the values.
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn finish(self) -> Result<ArrayRef, Rejection> {
         if self.bytes > MAX_RECORDS_BYTES {
             return Err(too_many_records());

@@ -74,8 +74,10 @@ impl<'a> BatchBuilder<'a> {
                 if self.text_bytes > 4 * MAX_RECORDS_BYTES {
                     return Err(too_many_records());
                 }
-                let pushed = self.builders[index].push(text);
-                pushed.ok_or_else(|| unreadable(column, text))?;
+                let builder = &mut self.builders[index];
+                let before = builder.parsed_bytes();
+                builder.push(text).ok_or_else(|| unreadable(column, text))?;
+                self.text_bytes += builder.parsed_bytes() - before;
             }
         }
         Ok(())
@@ -180,6 +182,14 @@ impl Builder {
             ),
             Type::Text => Self::Text(StringBuilder::with_capacity(INITIAL_ROWS, 0)),
             _ => Self::Parsed(Parsed::new(ty)),
+        }
+    }
+
+    /// The size of its values, if they can be far longer than their texts.
+    fn parsed_bytes(&self) -> usize {
+        match self {
+            Self::Parsed(values) => values.bytes(),
+            _ => 0,
         }
     }
 

@@ -2,7 +2,7 @@
 //!
 //! 1. The watches from earlier requests are shown what has changed since the last one.
 //! 2. New watches are shown their entries through an index, if that takes few rows.
-//! 3. The others are shown one page of a scan, which they all share.
+//! 3. The others are shown one page of a scan, which they share unless they are many and deep.
 //! 4. The watches that found anything make their reports.
 //! 5. The parts of newly followed groups are gathered.
 //!
@@ -31,6 +31,8 @@ const ROWS_PER_PROBE: usize = 6;
 const ROWS_PER_FROZEN_ROW: usize = 8;
 /// An index may lead to one frozen row in this many, since a scan could have to read them all.
 const FROZEN_INDEX_SHARE: u32 = 16;
+/// One scan serves watches that together keep about this many rows for their reports.
+const MAX_SCANNED_DEPTH: usize = 256 << 10;
 
 pub(super) struct Task {
     pub stage: Stage,
@@ -247,7 +249,7 @@ impl Responder {
             if self.watches[QUEUED].is_empty() {
                 return Stage::NextReport;
             }
-            self.watches.swap(SCANNING, QUEUED);
+            self.admit_to_scan(local);
             self.scan_below = task.page.below.unwrap_or(u32::MAX);
         }
         let is_spent = work >= self.limits.rows_scanned || reported >= task.page.items as usize;
@@ -276,10 +278,29 @@ impl Responder {
         if self.scan_below == 0 {
             for mut watch in std::mem::take(&mut self.watches[SCANNING]).into_watches() {
                 watch.note_scanning(false, &mut task.dirty);
+                work += watch.most_kept(local);
                 self.watches[OPEN].add(watch, &local.view.seed);
             }
         }
         Stage::Scan { work, reported }
+    }
+
+    /// Has the next scan serve as many of the queued watches as it has room for.
+    fn admit_to_scan(&mut self, local: Local<'_>) {
+        let queued = self.watches[QUEUED].iter().map(|it| it.most_kept(local));
+        if queued.sum::<usize>() <= MAX_SCANNED_DEPTH {
+            return self.watches.swap(SCANNING, QUEUED);
+        }
+        let mut kept = 0;
+        for watch in std::mem::take(&mut self.watches[QUEUED]).into_watches() {
+            let directory = if kept < MAX_SCANNED_DEPTH {
+                SCANNING
+            } else {
+                QUEUED
+            };
+            kept += watch.most_kept(local);
+            self.watches[directory].add(watch, &local.view.seed);
+        }
     }
 
     fn start_report(&mut self, local: Local<'_>, task: &mut Task) -> Stage {

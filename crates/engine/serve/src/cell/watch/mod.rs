@@ -122,6 +122,11 @@ impl Watch {
         }
     }
 
+    /// About how many rows a scan has it keep for its report, of those that no page bounds.
+    pub fn most_kept(&self, local: Local<'_>) -> usize {
+        self.depth.min(local.reading.id_count() as usize) * usize::from(self.search.is_limited)
+    }
+
     pub fn is_cheap(&self) -> bool {
         self.search.is_cheap
     }

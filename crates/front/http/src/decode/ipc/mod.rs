@@ -277,7 +277,7 @@ impl<'a> Reader<'a> {
     }
 
     fn finish(mut self) -> Result<Vec<ArrayRef>, Rejection> {
-        let mut arrays = Vec::with_capacity(self.stream.columns.len());
+        let (mut arrays, mut bytes) = (Vec::with_capacity(self.stream.columns.len()), 0);
         for (index, column) in self.stream.columns.iter().enumerate() {
             let field = self.fields.iter_mut().find(|field| field.column == index);
             let parts = field.and_then(|field| Some((field.first.take()?, &field.later[..])));
@@ -290,6 +290,14 @@ impl<'a> Reader<'a> {
                     convert(concat(&parts).map_err(malformed)?, column, self.stream)?
                 }
             });
+            // Each column may have grown up to the limit as it was converted.
+            bytes += arrays[index]
+                .to_data()
+                .get_slice_memory_size()
+                .map_err(malformed)?;
+            if bytes > 4 * skewproof_input::MAX_RECORDS_BYTES {
+                return Err(super::too_many_records());
+            }
         }
         Ok(arrays)
     }
