@@ -8,6 +8,6 @@ An independent tester (a model) found this.
 
 **The fix.** The call to the other copy ends then too.
 
-**The test.** There is no regression test yet. The tester's script holds with killed workers.
+**The test.** `test_a_read_that_begins_while_both_copies_are_gone_ends_with_their_eviction`. The tester's script holds with killed workers.
 
 **The cost.** A hedged call watches the control state.

@@ -8,6 +8,6 @@ An independent tester (a model) found this.
 
 **The fix.** Old versions may take half of what is free. An export whose version is given up fails with `72000`, and so does a read after three. The first scan of a subscription still retries without end if that room is too little.
 
-**The test.** `a_nearly_full_worker_keeps_old_versions_in_half_of_what_is_free`. No test forces the new `72000`. The tester's script holds.
+**The test.** `a_nearly_full_worker_keeps_old_versions_in_half_of_what_is_free`, and `test_an_export_whose_version_is_given_up_says_so`. The tester's script holds.
 
 **The cost.** Old versions may take a worker nearer to its limit.

@@ -1,14 +1,13 @@
 """Uses of memory that are not bounded yet. Each test states what should hold, at a size that is safe to run.
 
-See journal/bug-swollen-requests.md and journal/bug-hot-key-thawed-all.md.
+See journal/bug-swollen-requests.md.
 """
 
 import contextlib
-import os
 import subprocess
 from pathlib import Path
 
-from support.harness import Cluster, ndjson
+from support.harness import Cluster
 from support.stalls import known_issue, memory_mib, peak_memory_mib
 
 
@@ -39,17 +38,3 @@ def test_exports_that_wait_for_their_clients_stay_within_the_memory_for_reads(tm
             connection.pgconn.set_single_row_mode()
             connection.pgconn.get_result()
         assert memory_mib(cluster, "gateway-0") < before + 256
-
-
-@known_issue("a recovering view collects all the rows of its sources in memory")
-def test_a_view_of_a_frozen_table_recovers_in_little_memory(tmp_path: Path) -> None:
-    with Cluster(tmp_path, "--memory-limit-mib", 32, workers=1) as cluster:
-        cluster.sql("CREATE TABLE jobs (k BIGINT PRIMARY KEY, command TEXT); CREATE STREAM failures (k BIGINT)")
-        cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT count(*), max(command) FROM failures JOIN jobs USING (k)")
-        cluster.sql("INSERT INTO failures VALUES (59999)")
-        for first in range(0, 60_000, 1000):
-            cluster.produce("jobs", "p", first, ndjson({"k": first + k, "command": os.urandom(2500).hex()} for k in range(1000)))
-        cluster.await_rows("SELECT count FROM v", [(1,)])
-        cluster.kill("worker-0")
-        cluster.await_rows("SELECT count FROM v", [(1,)])
-        assert peak_memory_mib(cluster, "worker-0") < 350
