@@ -10,7 +10,8 @@ A replacement that cannot inherit, and whose input is trimmed, is tried once mor
 
 **The test.** [`test_released_plans.py`](../tests/upgrades/test_released_plans.py), on a cluster that 22415ca5 stored.
 
-**The cost.** A replacement that is about to be refused is compiled twice.
+**The cost.** A replacement that is about to be refused is compiled twice. Some stored views still need the log for any replacement: those with two bounded ranks, with `= ANY` of a `REAL`,
+or with items that were sorted, and under `on_error = 'skip'` those whose window can fail.
 
 **What remains.** The operator must replace the views that are named: nothing does so by itself. The list also has views whose rows are right.
 It lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).

@@ -10,4 +10,6 @@
 
 **The cost.** A grouping set keeps one more count for each key that it lacks and that can fail. Beside a window whose argument can fail, each row also keeps that argument's columns. `skewproof.errors` lists such a record once more.
 
-**What remains.** A window with an order still sees a record that fails only in another window of its `SELECT`.
+**What remains.** A window with an order still sees a record that fails only in another window of its `SELECT`, and any window sees one that fails only in the select list.
+Another tester (a model) found that `NOT EXISTS`, `ALL`, a count and a `LEFT JOIN` still answer for a record whose side of an inequality fails. That side is computed for each combination, and the fix looks only at filters and join keys.
+No fix has been tried. [`test_known_issues_meanings.py`](../tests/known_issues/test_known_issues_meanings.py) shows both kinds.

@@ -41,3 +41,9 @@ def test_an_oid_is_a_string_in_json(cluster):
 def test_a_skipped_record_is_in_no_window(cluster):
     query = "SELECT row_number() OVER (ORDER BY id DESC), sum(machine::int) OVER () FROM requests"
     assert as_view(cluster, query, "skip") == [(1, 7), (2, 7)]
+
+
+@known_issue("only an equality's failure reaches the outer row")
+def test_a_skipped_record_is_left_out_beside_an_inequality(cluster):
+    query = "SELECT id FROM requests r WHERE NOT EXISTS (SELECT FROM machines m WHERE m.id > r.machine::int)"
+    assert as_view(cluster, query, "skip") == [(1,), (2,)]
