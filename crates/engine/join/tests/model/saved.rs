@@ -72,7 +72,7 @@ fn a_long_text_that_rows_share_is_saved_and_sent_once() {
     };
     let columns: [fn(i64) -> Value; 3] = [Value::Int, text, Value::Int];
     let arrays = (stream.columns.iter().zip(columns))
-        .map(|(column, value)| to_array(column.ty, &Vec::from_iter((0..500).map(value))).unwrap());
+        .map(|(column, value)| to_array(column.ty, Vec::from_iter((0..500).map(value))).unwrap());
     let batch = RecordBatch::try_new(stream.schema(), arrays.collect()).unwrap();
     let stored = |inputs: &Inputs| {
         let mut cell = skewproof_join::Cell::new(program.clone());
