@@ -1,10 +1,12 @@
-# A test went on before its node had stopped
+# A test's paused broker went on copying
 
-**How it showed.** `test_a_wait_and_an_insert_last_as_long_as_no_version_holds_their_records` failed once, at a load average of about 80. A request had ended although the only router was meant to be paused.
+**Found by** a full run of the tests, with about seven runnable threads for each core.
 
-**The cause.** One thread of a process takes `SIGSTOP`, and until that thread has had a core, the others run on. The router can then read the record, and the request rightly succeeds. The failed run did not keep the reply,
-but starving only the router's first thread made the same assertion fail 12 times in 12, with a 200.
+**How it showed.** `test_older_entries_are_committed_only_once_a_second_disk_shows_the_epoch` found all 16 entries committed, where three should not have been.
 
-**The fix.** [The harness](../tests/support/harness.py) waits until every thread has stopped. The same 12 runs then passed. The test also prints the replies if it fails.
+**Cause.** The set-up failed, and the guard did nothing wrong. The follower's disk had the three entries that were meant for the leader alone, so they were rightly committed in their own epoch.
+The set-up appends them straight after it sends `SIGSTOP`, which takes effect only once a thread has been scheduled to receive it.
 
-**The cost.** None. The engine is unchanged.
+**Fix.** `Brokers.paused` waits until every thread has stopped.
+
+**Not ruled out.** The disks would look the same if the leader had answered one waiting fetch only after all three appends. Neither order was forced.

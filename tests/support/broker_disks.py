@@ -7,6 +7,7 @@ import re
 import signal
 import struct
 import subprocess
+from pathlib import Path
 
 from confluent_kafka import Consumer, KafkaException, Producer, TopicPartition
 from confluent_kafka.admin import AdminClient, NewTopic
@@ -30,6 +31,13 @@ def full_name(topic):
 def key_for(topic):
     """A compacted topic refuses a record that has none."""
     return "key" if topic.endswith("-compacted") else None
+
+
+def has_stopped(pid):
+    try:
+        return all(stat.read_text().rpartition(")")[2].split()[0] in "TZ" for stat in Path(f"/proc/{pid}/task").glob("*/stat"))
+    except (FileNotFoundError, ProcessLookupError):  # A thread has just ended.
+        return False
 
 
 class Brokers(Kafka):
@@ -130,6 +138,8 @@ class Brokers(Kafka):
         for pid in pids:
             os.kill(pid, signal.SIGSTOP)
         try:
+            # On a busy host, threads go on for a while after the signal has been sent.
+            eventually(lambda: all(map(has_stopped, pids)))
             yield
         finally:
             for pid in pids:
