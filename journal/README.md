@@ -266,6 +266,15 @@ These twelve explain most of the design. Read them in this order.
 - [One wrong clock expired data](bug-one-clock.md)
 - [A transaction can fail beside a definition, with no fault](bug-transaction-beside-definitions.md)
 - [A few mixtures of types gave other answers than PostgreSQL](bug-mixed-types.md)
+- [A subquery fails on rows that the query around it drops](bug-failing-rows-in-rewrites.md)
+- [Later writes overtook earlier ones](bug-overtaken-writes.md)
+- [A window over many equal rows ended its router at every start](bug-equal-rows-in-a-window.md)
+- [One record thawed all the frozen rows of its key](bug-hot-key-thawed-all.md)
+- [A recovery thawed every row that joins a table](bug-resync-thawed-all.md)
+- [Long texts were left out of pages and of the memory of reads](bug-wide-pages.md)
+- [Small HTTP requests took a gateway or a worker past its limits](bug-swollen-requests.md)
+- [Acknowledged records that ended every router](bug-unreadable-records.md)
+- [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)
 
 ### Fixed: SQL and its answers
 
@@ -315,6 +324,23 @@ These twelve explain most of the design. Read them in this order.
 - [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [A view that sorts by a window function was refused](bug-window-in-order-by.md)
 - [A resync that subscriptions never heard of](resync-baseline.md)
+- [A range beside an ASOF JOIN freed nothing](bug-asof-range.md)
+- [The console showed four untrue things](bug-console-untruths.md)
+- [DISTINCT was ignored in statistics of pairs](bug-distinct-pairs.md)
+- [A record's error never left the range](bug-error-outlives-range.md)
+- [A window's FILTER did not guard its argument](bug-filter-of-a-window.md)
+- [A top-N missed a leader whose small parts were frozen](bug-frozen-near-ties.md)
+- [A polled count of no rows was not equal to zero](bug-kept-count-of-nothing.md)
+- [A portal read its rows at the first fetch](bug-late-portals.md)
+- [A view of `localtimestamp` silently meant UTC](bug-local-clock-in-a-view.md)
+- [A view sorted the items of a set](bug-order-of-items.md)
+- [`= ANY` rounded its items to REAL](bug-real-among-decimals.md)
+- [A version came back after ROLLBACK TO](bug-savepoint-kept-version.md)
+- [One query broke the same tie in two ways](bug-ties-in-copies.md)
+- [A view with two bounded ranks had wrong rows](bug-two-bounded-ranks.md)
+- [VARCHAR beside CHAR: a wrong deletion, and two refusals](bug-varchar-beside-char.md)
+- [TUMBLE and HOP followed the session's zone](bug-windows-in-a-zone.md)
+- [A chain of WITH queries was refused](bug-with-chain.md)
 
 ### Fixed: input and writes
 
@@ -347,6 +373,8 @@ These twelve explain most of the design. Read them in this order.
 - [A large statement was seen in parts](bug-statement-in-parts.md)
 - [A suspended gateway acknowledged records into a dropped stream](bug-suspended-gateway.md)
 - [Times that changed on their way in](bug-time-parameters.md)
+- [A prepared write counted twice after ADD COLUMN](bug-returning-counted-twice.md)
+- [Writes went to columns and tables that an ALTER had changed](bug-writes-beside-alter.md)
 
 ### Fixed: stalls and memory
 
@@ -374,6 +402,14 @@ These twelve explain most of the design. Read them in this order.
 - [One producer could have every other's requests refused, or held up](bug-unfinished-uploads.md)
 - [Every gateway was unready while one view resynced](bug-unready-in-a-resync.md)
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
+- [JSONB's `@>` stopped every worker](bug-containment-stall.md)
+- [Space was never freed at the limit on frozen rows](bug-full-frozen-limit.md)
+- [A read waited a minute for a lost second copy](bug-gone-copy.md)
+- [A long `IN` list made a healthy cluster seem unavailable](bug-long-lists.md)
+- [A long pipeline kept a gateway from answering others](bug-pipeline-kept-thread.md)
+- [A slow read restarted for a minute on a nearly full worker](bug-read-restarted.md)
+- [A long value that many rows share ended a worker at each checkpoint](bug-repeated-values.md)
+- [Binary numerics and COPY's NULL text could end a gateway](bug-swollen-parameters.md)
 
 ### Fixed: suspension and sharing
 
@@ -424,6 +460,9 @@ These twelve explain most of the design. Read them in this order.
 - [Views were given up in an unfinished copy of the store](bug-unfinished-copy.md)
 - [A disk that was not mounted for a few seconds cost the archives](bug-unmounted-archives.md)
 - [One node that could not read the store held up a recovery](bug-worker-without-store.md)
+- [What 22415ca5 stored did not open](bug-format-26-stranded.md)
+- [Starting 22415ca5 on upgraded data destroyed its checkpoints](bug-older-release-returns.md)
+- [A control log of 22415ca5 replayed to another state](bug-replay-of-released-logs.md)
 
 ### Fixed: Kafka and the log
 
@@ -493,6 +532,7 @@ These twelve explain most of the design. Read them in this order.
 - [A replacement was not held to its owner's quota](bug-replacement-beyond-quota.md)
 - [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
 - [Two bounds on hostile users made others wait](bug-waits-behind-others.md)
+- [`skewproof deploy` wrote units that depended on its own shell](bug-deploy-trusted-its-shell.md)
 
 ### Fixed: tests and documents
 
