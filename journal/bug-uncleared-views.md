@@ -25,12 +25,27 @@ Trimming, pruning and sharing all ask `holds_input`. A view leaves its own deplo
 No shared view is made whose input is known to be trimmed.
 
 A draft cleared a view at the first checkpoint after the `ALTER`. But a checkpoint shows only that the records leave the range within one retention, and old records are trimmed at once.
-So a view that has not been saved since holds for one length of its range, and the routers list it if any record would stay longer.
+So a view that has not been saved since holds for one length of its range after the next checkpoint, in which the routers list it if any record would stay longer.
 
 A view that is resumed leaves a shared view that has a gap, and accepts the gap alone. Held input counts from when the view was last cleared.
 The origin stands still while the leader cannot check the store. After a lost archive, `history_from` is the time of the origin.
 
 Entries of 22415ca5 are applied as before (`Rules::holds_in_doubt`).
+
+## What a second tester found
+
+Another independent tester (a model) read the first fix, and broke it in four ways.
+
+| Find | Cause | Fix |
+|---|---|---|
+| A view was lost whose trimmed records had less than a retention left in its range. | Another stream's short retention moved the origin past its checkpoint, which was then pruned. | A cleared view keeps a checkpoint for one retention. The input since is archived for that long anyway. |
+| On an idle cluster, a shorter retention still lost a view. | The leader counted the range from the `ALTER`, and the routers from their checkpoint. | Both count from the checkpoint. |
+| One object that could not be deleted stopped all trimming. | That counted as a failure to check the store. | It is only shown. |
+| After `RESET (retention)`, every new view held input. | The rule for longer retentions ignored the view's range. | It compares the range. |
+
+## What remains
+
+By the code, the first of those is still possible for a view that has never been saved, or that also reads a stream with a shorter retention. Neither has been run.
 
 ## The test
 
@@ -40,4 +55,4 @@ The same draws lose views under the earlier rules. `tests/recovery/test_clock_ju
 ## The cost
 
 After a shorter retention, a suspended view delays the freeing of space by one length of its range and a checkpoint. The log grows while the store cannot be read.
-The control state has one more id for each view with a range.
+A suspended view with a range keeps its checkpoints for one retention. The control state has one more id for each view with a range.

@@ -300,39 +300,44 @@ impl ControlState {
         self.checkpoints = Arc::new(checkpoints);
     }
 
+    fn complete_checkpoint(
+        &mut self,
+        mut checkpoint: Checkpoint,
+        unchanged: &Unchanged,
+        failures: BTreeMap<Subject, String>,
+    ) {
+        self.shorten_gaps(&checkpoint);
+        let checkpoints = Arc::make_mut(&mut self.checkpoints);
+        let ended = self.checkpoint_attempt.take();
+        if let Some((cut, layout)) = &ended
+            && let Some(attempt) = &cut.checkpoint_attempt
+        {
+            unchanged.restore(&mut checkpoint, &checkpoints.kept, |view, base| {
+                layout.views.contains_key(&view) && attempt.bases.of(view) == Some(Some(base))
+            });
+        }
+        (self.retention).note(&checkpoint, &self.catalog, &self.rules, self.clock_micros);
+        checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));
+        checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
+        checkpoints.failures.extend(failures);
+        checkpoints.kept.push(Arc::new(checkpoint));
+        if let Some((_, layout)) = ended {
+            self.review_clearances(&layout);
+        }
+        self.prune_checkpoints();
+    }
+
     /// Applies a decision about checkpoints. A running attempt may refer to the pages of its base,
     /// so it is cancelled when a checkpoint is discarded or distrusted. The leader then starts
     /// another.
     pub(crate) fn change_checkpoints(&mut self, change: CheckpointChange) {
-        if let CheckpointChange::Complete { checkpoint, .. } = &change {
-            self.shorten_gaps(checkpoint);
-        }
         let checkpoints = Arc::make_mut(&mut self.checkpoints);
         match change {
             CheckpointChange::Complete {
-                mut checkpoint,
+                checkpoint,
                 unchanged,
                 failures,
-            } => {
-                let ended = self.checkpoint_attempt.take();
-                if let Some((cut, layout)) = &ended
-                    && let Some(attempt) = &cut.checkpoint_attempt
-                {
-                    unchanged.restore(&mut checkpoint, &checkpoints.kept, |view, base| {
-                        layout.views.contains_key(&view)
-                            && attempt.bases.of(view) == Some(Some(base))
-                    });
-                }
-                (self.retention).note(&checkpoint, &self.catalog, &self.rules, self.clock_micros);
-                checkpoints.doubts.retain(|it, _| !checkpoint.has(*it));
-                checkpoints.failures.retain(|it, _| !checkpoint.has(*it));
-                checkpoints.failures.extend(failures);
-                checkpoints.kept.push(Arc::new(checkpoint));
-                if let Some((_, layout)) = ended {
-                    self.review_clearances(&layout);
-                }
-                self.prune_checkpoints();
-            }
+            } => self.complete_checkpoint(checkpoint, &unchanged, failures),
             CheckpointChange::Fail(why) => {
                 if let Some((cut, _)) = self.checkpoint_attempt.take() {
                     checkpoints.failed_at = cut.version;

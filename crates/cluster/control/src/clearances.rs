@@ -34,8 +34,9 @@ pub(crate) struct Clearances {
 struct Overdue {
     /// The last version before that began.
     after: Version,
-    /// The running time by which they have left, unless the routers find some that are dated in the future.
-    until_micros: i64,
+    /// The running time by which they have left: one range after the next checkpoint, unless the routers
+    /// find there that some are dated in the future.
+    until_micros: Option<i64>,
 }
 
 /// Whether it takes the routers' word to tell if `view` can be built again.
@@ -51,18 +52,37 @@ impl ControlState {
             && needs_clearance(view)
     }
 
+    /// Whether a cleared `view` still needs its checkpoint at `version`, although the origin may have passed
+    /// that. Its trimmed records have a retention in which to leave, and the later ones are archived as long.
+    pub(crate) fn is_within_retention(&self, view: &View, version: Version) -> bool {
+        let saved = self
+            .checkpoints
+            .all()
+            .iter()
+            .find(|it| it.version == version);
+        let retention = view
+            .logged_streams()
+            .filter_map(|it| it.retention_micros)
+            .min();
+        self.rules.holds_in_doubt
+            && needs_clearance(view)
+            && (saved.zip(retention)).is_some_and(|(saved, retention)| {
+                self.next_time_micros().saturating_sub(saved.time_micros) < retention
+            })
+    }
+
     /// How soon all logged records must have left the ranges of `view` for it to be cleared, if that is
     /// sooner than a retention.
     pub fn must_be_clear_within_micros(&self, view: &View) -> Option<i64> {
-        self.clearances.overdue.get(&view.id)?;
-        longest_range_micros(view)
+        let overdue = self.clearances.overdue.get(&view.id)?;
+        longest_range_micros(view).filter(|_| overdue.until_micros.is_none())
     }
 
     /// Whether a suspended view holds input only for lack of a newer checkpoint.
     pub fn awaits_clearance(&self) -> bool {
         self.layout.index().inactive.iter().any(|id| {
             let (view, overdue) = (&self.layout.views[id], self.clearances.overdue.get(id));
-            overdue.is_none_or(|it| it.until_micros <= self.clock_micros)
+            (overdue.and_then(|it| it.until_micros)).is_none_or(|it| it <= self.clock_micros)
                 && self.holds_input(view)
                 && !self.needs_its_input(view)
         })
@@ -81,8 +101,15 @@ impl ControlState {
         };
         let mut overdue = self.clearances.overdue.clone();
         overdue.retain(|id, it| {
-            let is_over = newest.views.contains_key(id) || it.until_micros <= self.clock_micros;
-            self.layout.views.contains_key(id) && !(is_over && newest.version > it.after)
+            let view = self.layout.views.get(id);
+            let Some(range) = view.and_then(|it| longest_range_micros(&it.view)) else {
+                return false;
+            };
+            if newest.version <= it.after {
+                return true;
+            }
+            let until = (it.until_micros).get_or_insert(self.clock_micros.saturating_add(range));
+            *until > self.clock_micros && !newest.views.contains_key(id)
         });
         let cleared = self.layout.named().map(|it| &it.view).filter(|view| {
             needs_clearance(view)
@@ -130,10 +157,10 @@ impl ControlState {
 
     fn note_overdue(&mut self, id: ViewId) -> Option<()> {
         let deployment = (self.layout.views.get(&id)).filter(|_| self.rules.holds_in_doubt)?;
-        let range = longest_range_micros(&deployment.view)?;
+        longest_range_micros(&deployment.view)?;
         let overdue = Overdue {
             after: self.head(),
-            until_micros: self.clock_micros.saturating_add(range),
+            until_micros: None,
         };
         let clearances = Arc::make_mut(&mut self.clearances);
         clearances.cleared.remove(&id);

@@ -146,7 +146,11 @@ impl ControlState {
             _ if view.has_let_go => false,
             // The origin passes the checkpoints of a running view only while it holds the input since.
             _ if view.lifecycle.is_active() || self.is_kept_for_jumps(view) => true,
-            _ => Some(version) >= self.retention.origin_version() || self.holds_input(view),
+            _ => {
+                Some(version) >= self.retention.origin_version()
+                    || self.holds_input(view)
+                    || self.is_within_retention(&view.view, version)
+            }
         }
     }
 

@@ -337,6 +337,39 @@ fn a_suspended_view_that_needs_nothing_old_holds_for_one_range_after_a_shorter_r
 }
 
 #[test]
+fn a_cleared_view_keeps_its_checkpoint_until_its_trimmed_records_have_left() {
+    let mut world = World::new("WITH (retention = '40 seconds')");
+    let view = world.create(0, None);
+    world.send(88);
+    world.checkpoints(50);
+    world.suspend(view);
+    for _ in 0..50 {
+        world.checkpoints(1);
+        assert!(!world.is_lost(view));
+    }
+    assert!(
+        world
+            .state
+            .checkpoints
+            .newest(Subject::View(view))
+            .is_none()
+    );
+}
+
+#[test]
+fn a_shorter_retention_on_an_idle_cluster_releases_no_view_early() {
+    let mut world = World::new("");
+    let view = world.create(20, None);
+    world.send(37);
+    world.suspend(view);
+    world.checkpoints(15);
+    world.run("ALTER STREAM s SET (retention = '21 seconds')");
+    (0..22).for_each(|_| world.tick());
+    world.checkpoints(8);
+    assert!(!world.is_lost(view));
+}
+
+#[test]
 fn a_suspended_view_stays_with_its_checkpoints_until_a_shared_view_is_built() {
     let mut world = World::new("WITH (retention = '1 second')");
     let view = world.create(60, None);

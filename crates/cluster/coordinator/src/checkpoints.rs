@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use skewproof_control::{
     Archiving, Bases, Blob, Checkpoint, CheckpointAttempt, CheckpointChange, CheckpointPart,
-    ControlState, Cut, Deployment, HistorySource, Node, Placement, StepEnd, Subject, Unchanged,
-    Version, ViewCheckpoint, ViewId, timing,
+    ControlState, Cut, Deployment, HistorySource, Node, Placement, Saved, StepEnd, Subject,
+    Unchanged, Version, ViewCheckpoint, ViewId, timing,
 };
 
 use crate::janitor::{Archived, Findings};
@@ -33,6 +33,7 @@ pub struct CheckpointSchedule {
     /// The janitor's findings that have not been logged yet, and the error from its last pass.
     findings: Vec<CheckpointChange>,
     store_trouble: Option<String>,
+    not_collected: Option<String>,
     /// Why archiving last failed, and when.
     not_archived: Option<(String, Duration)>,
     /// What the routers have archived. It is logged only once the janitor has found it in the store.
@@ -86,6 +87,7 @@ impl CheckpointSchedule {
     /// pass finds them again.
     pub fn note_findings(&mut self, findings: Findings) {
         (self.findings, self.store_trouble) = (findings.changes, findings.trouble);
+        self.not_collected = findings.not_collected;
     }
 
     /// Whether to start an attempt. The full interval is waited only after a checkpoint succeeds.
@@ -128,6 +130,7 @@ impl CheckpointSchedule {
         let slow = || format!("a checkpoint has been running for more than {limit:?}");
         let unread = || (liveness.store_access).trouble(liveness.now, |it| !liveness.is_dead(it));
         let trouble = (self.store_trouble.clone().or(not_archived).or_else(unread))
+            .or(self.not_collected.clone())
             .or((running_for > limit).then(slow));
         if trouble != state.checkpoints.store_trouble {
             changes.push(CheckpointChange::StoreTrouble(trouble));
@@ -231,16 +234,20 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
     })
 }
 
+/// What the nodes have saved for the attempt at `version`.
+fn reports_at(version: Version, liveness: &Liveness) -> BTreeMap<CheckpointPart, &Saved> {
+    let reports = liveness.all().flat_map(|(_, heard)| &heard.report.saved);
+    // A step of archiving may have begun at the same version, and counts records too.
+    (reports.filter(|it| it.version == version && !matches!(it.part, CheckpointPart::Archive(_))))
+        .map(|saved| (saved.part, saved))
+        .collect()
+}
+
 /// Ends the running attempt, once every part of it has been saved or has failed.
 fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<CheckpointChange> {
     let (cut, layout) =
         (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.delivered())?;
-    let reports = liveness.all().flat_map(|(_, heard)| &heard.report.saved);
-    // A step of archiving may have begun at the same version, and counts records too.
-    let reports = reports.filter(|saved| !matches!(saved.part, CheckpointPart::Archive(_)));
-    let reports: BTreeMap<_, _> = (reports.filter(|saved| saved.version == cut.version))
-        .map(|saved| (saved.part, saved))
-        .collect();
+    let reports = reports_at(cut.version, liveness);
     let unchanged = liveness.all().map(|(_, heard)| &heard.report.unchanged);
     let unchanged = unchanged.filter(|(version, _)| *version == cut.version);
     let unchanged = BTreeMap::from_iter(unchanged.flat_map(|(_, cells)| cells).copied());
@@ -391,7 +398,7 @@ mod tests {
 
     #[test]
     fn a_step_that_began_at_the_same_version_adds_nothing_to_a_checkpoints_counts() {
-        use skewproof_control::{Format, Role, Saved};
+        use skewproof_control::{Format, Role};
         let blob: Blob = Format(0).decode(&[0; 8]).unwrap();
         let saved = [CheckpointPart::Partition(0), CheckpointPart::Archive(0)].map(|part| Saved {
             records: vec![(1, 4)],
@@ -428,6 +435,24 @@ mod tests {
             panic!("every part has been saved");
         };
         assert_eq!(checkpoint.records, [(1, 4)].into());
+    }
+
+    #[test]
+    fn garbage_that_cannot_be_deleted_is_shown_and_leaves_the_store_checked() {
+        let mut schedule = CheckpointSchedule::default();
+        schedule.note_findings(Findings {
+            not_collected: Some("it is busy".into()),
+            ..Findings::default()
+        });
+        let changes = schedule.changes(
+            &ControlState::default(),
+            &Liveness::default(),
+            Duration::ZERO,
+        );
+        assert!(matches!(
+            changes[..],
+            [CheckpointChange::StoreTrouble(Some(_))]
+        ));
     }
 
     #[test]

@@ -55,7 +55,10 @@ pub type Archived = (Version, Vec<Blob>);
 #[derive(Default)]
 pub struct Findings {
     pub changes: Vec<CheckpointChange>,
+    /// What has kept it from finding all that is needed.
     pub trouble: Option<String>,
+    /// What has only kept it from deleting garbage.
+    pub not_collected: Option<String>,
 }
 
 pub struct Janitor {
@@ -171,10 +174,11 @@ impl Janitor {
             (found.changes)
                 .push(check_archives(&store, &mut self.inventory, &uses, archived).await?);
         }
-        match place.filter(|_| knows_all_uses) {
-            Some(place) => self.collect(&store, (state, place), &uses).await,
-            None => Ok(()),
+        if let Some(place) = place.filter(|_| knows_all_uses) {
+            let collected = self.collect(&store, (state, place), &uses).await;
+            found.not_collected = collected.err().map(|error| error.to_string());
         }
+        Ok(())
     }
 
     /// Reads the blobs that lack an object, and a few others. Returns those that it could not repair.
