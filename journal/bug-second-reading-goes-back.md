@@ -28,7 +28,9 @@ Found by an independent tester (a model). A developer (a model) found the cases 
 | The old copier saved changes during the scan. | A reading closes the earlier ones, and only then scans. |
 | A column that 22415ca5 had renamed turned NULL, since its former name was not noted. | A change that was applied before is rejected if it now lacks a field for a value in its row. |
 
-**What remains.** Kafka's client does not show markers. So a topic that was once compacted, and whose gaps are all of one offset, can still bring back a moved key's row. So can a last message that has no key and whose schema the registry has lost. Neither was forced. An aborted transaction counts as dropped messages, which only lists changes in the rejects.
+Kafka's client does not show markers, so a gap of one may have been a tombstone. Before such a gap, a put that may have been applied is rejected if its row is gone and its key may have moved. A message with no key, whose schema the registry has lost, counts as a lost tail.
+
+**What remains.** If such a put had always been rejected, it is applied, and brings its deleted row back. That takes a topic that was once compacted, and whose gaps are all of one offset. It was not forced. An aborted transaction counts as dropped messages, which only lists changes in the rejects.
 
 **Test.** [`scan/tests.rs`](../crates/front/connectors/src/scan/tests.rs) grows, compacts, trims and cuts a model topic between readings, and has each case above but the ties and the old copier. The latter is in `test_altered_tables.py`. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
 

@@ -1,5 +1,6 @@
 """ALTER TABLE adds a declaration to a table that follows a topic, which then reads the topic again."""
 
+import json
 import time
 
 import psycopg
@@ -217,3 +218,30 @@ def test_a_second_reading_shuts_out_the_first_before_it_scans(cluster, kafka):
         cluster.await_rows(f"SELECT next_sequence FROM skewproof.producers WHERE stream = '{table}'", [(0,)])
         registry.is_down = False
         topic.await_copied(cluster, table)
+
+
+def test_a_deletion_that_has_its_tombstone_is_applied_again(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([change(1, None), change(1, None, "d"), ({"id": 1}, None)])
+    table = topic.table(cluster, COLUMNS)
+    topic.await_copied(cluster, table)
+    cluster.sql(f"INSERT INTO {table} (id) VALUES (1)")
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+    cluster.await_rows(f"SELECT * FROM {table}", [])
+
+
+def test_no_row_goes_back_if_the_registry_has_lost_the_schema_of_its_last_change(cluster, kafka):
+    with Registry() as registry:
+        for name in "ab":
+            fields = [{"name": it, "type": "int"} for it in ("id", "v")]
+            registry.add(name, {"schema": json.dumps({"type": "record", "name": name, "fields": fields})})
+        topic = Changes(kafka)
+        topic.send([(None, bytes([0, 0, 0, 0, number, 2, 2 * number])) for number in (1, 2)])
+        options = f"encoding = 'avro', schema_registry = '{registry.url}'"
+        table = topic.table(cluster, "id INT PRIMARY KEY, v INT, at TIMESTAMP", options)
+        topic.await_copied(cluster, table)
+        registry.schemas.pop()
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+        cluster.await_rows(f"SELECT min(kafka_offset) FROM {table}_rejected", [(0,)])
+        topic.await_copied(cluster, table)
+        assert cluster.sql(f"SELECT id, v FROM {table}") == [(1, 2)]

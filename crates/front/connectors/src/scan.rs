@@ -44,6 +44,8 @@ pub struct Rejections {
 #[derive(Default)]
 pub struct Scanned {
     pub floor_millis: u64,
+    /// The floor if what look like markers were tombstones. Below it, a put that was applied needs its row.
+    pub wary_floor_millis: u64,
     /// Empty if the source's own versions order the changes.
     pub last_changes: LastChanges,
     /// Messages that every reading so far is known to have rejected.
@@ -192,6 +194,10 @@ impl<'a> Scan<'a> {
             Err(_) if !was_bad && let Some(key) = changes.key_of_bad(raw) => {
                 self.last_changes.note_bad((&key, partition, it));
             }
+            // Its schema is gone, so it may be any key's last change.
+            Err(_) if !was_bad && fetched.fault.is_some() => {
+                self.lost_until = self.lost_until.max(it.millis + 1);
+            }
             _ => {}
         }
     }
@@ -220,6 +226,7 @@ impl<'a> Scan<'a> {
         ends.sort_unstable();
         let one_form_since = ends.into_iter().nth_back(1).unwrap_or(0);
         Scanned {
+            wary_floor_millis: self.gaps_until.min(fixed_since.max(one_form_since)),
             floor_millis: (dropped_until.min(fixed_since.max(one_form_since))).max(self.lost_until),
             last_changes: self.last_changes,
             never_applied: self.never_applied,

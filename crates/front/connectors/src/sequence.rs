@@ -11,7 +11,7 @@ use std::sync::Arc;
 use skewproof_input::{Progress, TopicPlace};
 use skewproof_query::Stream;
 
-use crate::changes::{Change, Changes, Deletion};
+use crate::changes::{Change, Changes, Deletion, Identity};
 use crate::describe::Description;
 use crate::feed::Fetched;
 use crate::last_changes::Rereading;
@@ -21,6 +21,8 @@ use crate::recent::{Origin, Recent, Succession};
 use crate::reread::Past;
 use crate::scan::{BELOW_THE_FLOOR, Scanned};
 
+const ROW_IS_GONE: &str = "this change is not applied again, since its row is gone and the topic may have \
+    dropped its deletion; if the row should be here, write it again";
 const MOVED_BACK: &str = "this change is applied after one in its key's new partition, by their \
     timestamps, as later ones may be; if the producers' clocks disagree, such rows are out of date, so \
     write them again, and give the topic message.timestamp.type=LogAppendTime";
@@ -97,15 +99,12 @@ impl Sequence {
             return None;
         }
         if is_old && let Ok(Some((change, _))) = &mut followed {
-            // Some releases did not note a renamed column's former name.
-            if !(self.earlier.scanned.never_applied).contains(&(partition, it.offset, it.millis)) {
-                change.doubts.absent = self.changes.absent_columns(change);
-            }
             match self.judge_again(change, fetched) {
                 Rereading::PassOver => return None,
-                Rereading::Compare => {}
+                Rereading::Compare => self.doubt_again(change, fetched),
                 Rereading::Apply => {
-                    (change.doubts.nulls, change.doubts.identity) = (Vec::new(), None)
+                    (change.doubts.nulls, change.doubts.identity) = (Vec::new(), None);
+                    self.doubt_again(change, fetched);
                 }
                 Rereading::Reject(why) => followed = Err(why.into()),
             }
@@ -133,6 +132,25 @@ impl Sequence {
             }
         };
         Some(message.made_from(fetched.raw().value.or(fetched.raw().key)))
+    }
+
+    /// Adds the doubts about a change that may have been applied before.
+    fn doubt_again(&self, change: &mut Change, fetched: &Fetched) {
+        let (scanned, it) = (&self.earlier.scanned, fetched.fingerprint);
+        let address = (fetched.partition, it.offset, it.millis);
+        if scanned.never_applied.contains(&address) || self.changes.is_deletion(change) {
+            return;
+        }
+        // Some releases did not note a renamed column's former name.
+        let columns = 0..self.changes.table().columns.len();
+        change.doubts.absent = columns.filter(|at| change.values[*at].is_none()).collect();
+        if it.millis < scanned.wary_floor_millis {
+            change.doubts.identity.get_or_insert(Identity {
+                source_key: Vec::new(),
+                needs_row: true,
+                otherwise: ROW_IS_GONE,
+            });
+        }
     }
 
     fn judge_again(&self, change: &Change, fetched: &Fetched) -> Rereading {

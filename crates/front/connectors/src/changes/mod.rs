@@ -33,7 +33,7 @@ use std::sync::Arc;
 
 use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
-pub use self::doubts::Doubts;
+pub use self::doubts::{Doubts, Identity};
 use self::envelopes::{Event, Object, Op, Unwrapped};
 pub use self::outline::Outline;
 pub use self::records::Records;

@@ -55,13 +55,7 @@ impl Changes {
         Some(Outline(noted.collect()))
     }
 
-    /// The columns that a put has no field for.
-    pub fn absent_columns(&self, change: &Change) -> Vec<usize> {
-        let is_absent = |at: &usize| change.values[*at].is_none() && !self.is_deletion(change);
-        (0..self.table().columns.len()).filter(is_absent).collect()
-    }
-
-    fn is_deletion(&self, change: &Change) -> bool {
+    pub fn is_deletion(&self, change: &Change) -> bool {
         change.values[self.table().deleted_column()].as_deref() == Some("true")
     }
 

@@ -160,6 +160,10 @@ impl World {
 
     /// Reads the topic again. Returns the key and the time of each change that is applied.
     fn alter(&mut self, options: &str) -> Vec<(Row, u64)> {
+        self.alter_with(options, |_| ())
+    }
+
+    fn alter_with(&mut self, options: &str, after_scan: impl FnOnce(&mut Self)) -> Vec<(Row, u64)> {
         (self.stream, self.rejects) = (stream(options), Vec::new());
         let changes = Changes::new(&self.stream).unwrap();
         let mut scan = Scan::new(
@@ -176,6 +180,7 @@ impl World {
         let lasts = (self.held.iter())
             .filter_map(|(at, it)| Some(((*at, reading), it.end.checked_sub(1)?)));
         self.rejections.reached.extend(lasts);
+        after_scan(self);
         let all = 0..self.messages.len();
         Vec::from_iter(
             all.filter_map(|at| Some((self.copy(at)?, self.messages[at].message.millis))),
@@ -305,6 +310,36 @@ fn a_deletion_under_a_wider_key_finds_a_row_that_lacks_the_rest_of_it() {
     assert_eq!((world.rows.len(), world.rejects.len()), (0, 0));
 }
 
+/// A key is put in one partition and deleted in another, between two other messages.
+fn with_a_moved_deletion() -> World {
+    let mut world = World::new("");
+    for (partition, key, value) in [
+        (0, "1", Some("{}")),
+        (1, "2", Some("{}")),
+        (1, "1", None),
+        (1, "3", Some("{}")),
+    ] {
+        world.write(partition, Some(key), value);
+    }
+    world
+}
+
+#[test]
+fn a_moved_key_stays_deleted_if_its_tombstone_goes_after_the_scan() {
+    let mut world = with_a_moved_deletion();
+    assert_eq!(world.alter_with(WITH_EPOCH, |it| it.compact(1)).len(), 2);
+    assert_eq!(world.rows.len(), 2);
+}
+
+#[test]
+fn a_moved_key_stays_deleted_if_the_gap_of_its_tombstone_looks_like_a_marker() {
+    let mut world = with_a_moved_deletion();
+    world.compact(1);
+    world.is_compacted = false;
+    assert_eq!(world.times_applied_by(WITH_EPOCH), [2, 4]);
+    assert!(world.rejects[0].contains("its row is gone"));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), ..Default::default() })]
 
@@ -321,7 +356,8 @@ proptest! {
             match (step, fate) {
                 (0, _) => {
                     let before = world.applied.clone();
-                    let applied = world.alter([WITH_EPOCH, ""][shape % 2]);
+                    let applied = world.alter_with([WITH_EPOCH, ""][shape % 2], |it| match (fate, shape % 3) {
+ (1, 1) => it.compact(partition), (1, 2) => it.keep_only(partition, end..end), _ => {} });
                     for (key, millis) in &applied {
                         prop_assert!(before.get(key) <= Some(millis));
                     }
