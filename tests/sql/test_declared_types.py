@@ -21,7 +21,7 @@ TESTS = """
     CASE v WHEN c THEN 1 END; coalesce(v, x) = c; coalesce(x, v) = c; greatest(v, w) = c; nullif(v, 'z') = c; nullif(c, v)
     CASE WHEN k = 1 THEN x ELSE v END = c; CASE WHEN k = 1 THEN v ELSE x END = c; (ARRAY[v])[1] = c; c = ANY ('{"a "}'::varchar[])
     c IN (SELECT w FROM s); v IN (SELECT c FROM s); c = (SELECT w FROM s WHERE k = 1); c = (SELECT min(w) FROM s)
-    nullif(v, c) || '.'; length(nullif(w, c)); nullif(v, 'z'::char(4)) = 'a'; c = ANY (ARRAY[v]); c <> ALL (ARRAY[v, w])
+    c = ANY (ARRAY[v]); c <> ALL (ARRAY[v, w])
 """
 RIGHT_SIDES = [
     "SELECT 0::decimal(5, 2) AS k FROM d",
@@ -75,6 +75,6 @@ def test_a_read_and_a_view_agree_with_postgresql(both, query):
         assert judge(outcome, expected) == AGREES, (outcome, expected)
 
 
-@pytest.mark.parametrize("test", ["c = ANY (string_to_array(v, ',')::varchar[])"])
+@pytest.mark.parametrize("test", ["nullif(v, c)", "c = ANY (string_to_array(v, ',')::varchar[])"])
 def test_what_would_be_a_char_without_a_length_is_refused(both, test):
     assert judge(run(both[0], f"SELECT {test} FROM s"), None) == REFUSED

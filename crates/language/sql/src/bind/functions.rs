@@ -164,9 +164,8 @@ fn choice(operator: Operator, name: &str, args: Vec<Term>) -> Built {
 fn null_if(args: Vec<Term>) -> Built {
     let [value, other] = <[Term; 2]>::try_from(args).map_err(|args| missing("nullif", &args))?;
     if value.is_varchar() && matches!(other.ty(), Some(Type::Char(_))) {
-        // PostgreSQL's result is a CHAR without a length, whose trailing spaces do not count.
-        let trimmed = call("rtrim", vec![value.clone()])?.settle()?;
-        return Ok(unless(equal(value, other)?, trimmed));
+        // PostgreSQL's result is a CHAR without a length, whose trailing spaces count for only some functions.
+        return Err(SqlError::unsupported("nullif of a VARCHAR and a CHAR"));
     }
     // PostgreSQL's result would be a text for the first, and a CHAR without a length for the second.
     let is_padded_otherwise = matches!(
