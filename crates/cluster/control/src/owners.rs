@@ -1,10 +1,13 @@
 //! Keeps users who are not administrators to their own views, and within their quotas.
 //!
 //! A statement is judged by what it would do to the catalog, and not by its words. So no option,
-//! cascade or later kind of statement can reach another user's view. A gateway runs the check, and its
-//! entry counts only if the catalog is still the same, so two cannot both take the last place in a quota.
+//! cascade or later kind of statement can change another user's view. That view is only built again, as it
+//! is, when one that it reads is replaced.
+//!
+//! A gateway runs the check, and its entry counts only if the catalog is still the same, so two cannot
+//! both take the last place in a quota.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use imbl::OrdMap;
@@ -18,7 +21,7 @@ use crate::ViewId;
 pub struct Owner {
     /// The user's name.
     pub name: Arc<str>,
-    /// How many views the user may have.
+    /// How many views the user may have, and how many sinks.
     pub max_views: u32,
     /// The most bytes that they may hold together, before one is suspended.
     pub max_bytes: u64,
@@ -38,6 +41,34 @@ pub type OwnerEdits = BTreeMap<ViewId, Option<Owner>>;
 fn predecessors(catalog: &Catalog) -> BTreeMap<ViewId, ViewId> {
     let pairs = catalog.replacements().iter().flat_map(|it| &it.views);
     pairs.map(|(old, new)| (new.id, *old)).collect()
+}
+
+/// The views of `old` that `new` begins to replace. First come those that only read another of them, and keep
+/// their text and their columns, with their inner views. Then come the rest.
+fn newly_replaced(old: &Catalog, new: &Catalog) -> (Vec<ViewId>, Vec<ViewId>) {
+    let begun = || (new.replacements().iter()).filter(|it| it.id() > old.last_id);
+    let mut readers = BTreeSet::new();
+    for (_, next) in begun().flat_map(|it| it.views.iter().skip(1)) {
+        if let Some(view) = old.view(&next.name)
+            && view.sql == next.sql
+            && (view.visible_columns().iter().map(|it| (&it.name, it.ty)))
+                .eq(next.visible_columns().iter().map(|it| (&it.name, it.ty)))
+        {
+            readers.extend(old.inner_views(view).chain([view]).map(|it| it.id));
+        }
+    }
+    let replaced = predecessors(new).split_off(&(old.last_id + 1));
+    replaced.into_values().partition(|it| readers.contains(it))
+}
+
+/// The views that a statement has named, as opposed to inner views and the outbox.
+fn created_views(catalog: &Catalog) -> Vec<ViewId> {
+    let inner = BTreeSet::from_iter(catalog.views().flat_map(|it| it.inner_views()));
+    let named = (catalog.views())
+        .filter(|it| !inner.contains(&it.name) && it.name != skewproof_query::OUTBOX);
+    (named.map(|it| it.id))
+        .chain(catalog.plain_views().map(|it| it.id))
+        .collect()
 }
 
 /// What `change` touches in `catalog`, but for the sinks' outbox, which is nobody's.
@@ -95,34 +126,38 @@ impl Owners {
         let is_new = |view: ViewId| view > old.last_id;
         let (before, after) = (ownable(change, old), ownable(change, new));
         let gone = (before.iter()).filter(|(id, name)| after.get(id) != Some(name));
-        let replaced = predecessors(new).into_iter().filter(|(it, _)| is_new(*it));
+        let (readers, replaced) = newly_replaced(old, new);
         let changed = Vec::from_iter(
             (gone.map(|(id, _)| *id))
-                .chain(replaced.map(|(_, old)| old))
+                .chain(replaced)
                 .chain(change.changed_options().filter(|id| !is_new(*id)))
                 .chain(new.resumed_by(defined)),
         );
-        if !changed.iter().copied().all(is_own) {
-            return Err(denied("this would change a view that another user owns"));
+        if let Some(other) = changed.iter().find(|it| !is_own(**it)) {
+            let view = old.views().find(|it| it.id == *other).map(|it| &*it.name);
+            let name = view.or(before.get(other).copied());
+            let what = name.map_or("a view".into(), |it| format!("\"{it}\""));
+            let owner = self.of(*other).map_or("an administrator", |it| &it.name);
+            return Err(denied(format_args!(
+                "this would change {what}, which another user owns ({owner})"
+            )));
         }
         let created = after.keys().copied().filter(|id| is_new(*id));
-        let mut touched = changed.iter().copied().chain(created);
+        let mut touched = changed.iter().copied().chain(readers).chain(created);
         if touched.any(|view| new.options(view).is_critical()) {
             return Err(denied("only an administrator may have a view be critical"));
         }
-        let owned = |catalog: &Catalog| {
-            let added = catalog
-                .pending_views()
-                .filter(|it| catalog.view(&it.name).is_none());
-            let views = catalog.views().chain(added).map(|it| it.id);
-            let ids = views.chain(catalog.plain_views().map(|it| it.id));
-            ids.filter(|id| is_new(*id) || is_own(*id)).count()
-        };
-        let count = owned(new);
-        if count > author.max_views as usize && count > owned(old) {
-            let (name, limit) = (&author.name, author.max_views);
-            let why = format!("user \"{name}\" has reached its limit of {limit} views");
-            return Err(SqlError::new("53400", why));
+        let count = |ids: Vec<u64>| ids.iter().filter(|id| is_new(**id) || is_own(**id)).count();
+        let sinks = |it: &Catalog| Vec::from_iter(it.sinks.values().map(|it| it.id));
+        for (what, before, after) in [
+            ("views", created_views(old), created_views(new)),
+            ("sinks", sinks(old), sinks(new)),
+        ] {
+            if count(after) > count(before).max(author.max_views as usize) {
+                let (name, limit) = (&author.name, author.max_views);
+                let why = format!("user \"{name}\" has reached its limit of {limit} {what}");
+                return Err(SqlError::new("53400", why));
+            }
         }
         Ok(())
     }

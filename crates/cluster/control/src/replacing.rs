@@ -8,7 +8,7 @@
 //! from it on. The old view's deployment is *retired*, and stays for as long as a reader holds an
 //! earlier version.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -101,10 +101,14 @@ impl ControlState {
             .iter()
             .all(|(_, new)| self.is_built(new.id))
         {
-            let old = (replacement.views.iter()).flat_map(|(old, _)| self.providers(*old));
+            let replaced = BTreeSet::from_iter(replacement.views.iter().map(|(old, _)| *old));
+            // An old view still reads the inner views that its successor does without.
+            let outer = (replacement.views.iter()).filter_map(|(_, new)| before.view(&new.name));
+            let mut parts = replaced.clone();
+            parts.extend(outer.flat_map(|it| before.inner_views(it)).map(|it| it.id));
+            let old = parts.into_iter().flat_map(|it| self.providers(it));
             let old = Vec::from_iter(old.map(|it| (it, self.head().saturating_sub(1))));
             self.replacing.retired.extend(old);
-            let replaced = replacement.views.iter().map(|(old, _)| *old).collect();
             self.note_replaced_for_sinks(&replaced);
             Arc::make_mut(&mut self.catalog).complete_replacement(id);
         } else {

@@ -195,6 +195,10 @@ impl Target {
         let pinned = self.pinned();
         let lane = self.lane();
         loop {
+            if !failed.is_empty() {
+                // A view that has been replaced may never be whole again.
+                self.move_subscribers(&client, &client.0.control.state());
+            }
             let idle = self.is_idle();
             (published, later) = (published.filter(|_| !idle), later.filter(|_| !idle));
             failed.retain(|_| !idle);

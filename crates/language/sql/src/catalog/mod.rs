@@ -182,7 +182,7 @@ pub(crate) trait Steps: Sized {
 
     fn is_free(&self, name: &str, if_not_exists: bool) -> Result<bool, SqlError>;
 
-    /// The ids of everything that a DROP removes.
+    /// The ids of the streams and views that a DROP removes.
     fn doomed(
         &self,
         kind: Kind,
@@ -258,7 +258,8 @@ impl Steps for Catalog {
                 force,
             } => {
                 defined.tag = format!("DROP {kind}").to_uppercase();
-                let doomed = self.doomed(kind, &names, if_exists, cascade)?;
+                let mut doomed = self.doomed(kind, &names, if_exists, cascade)?;
+                sinks::add_doomed(self, &mut doomed, cascade && force)?;
                 let unforced = self.views().filter(|it| !force && doomed.contains(&it.id));
                 (defined.unforced, defined.cascaded) =
                     unforced.cloned().partition(|_| kind.is_view());
@@ -438,7 +439,6 @@ impl Steps for Catalog {
             doomed.extend(inner.iter().map(|view| view.id));
             self.add_dependents(&mut doomed, cascade)?;
         }
-        sinks::add_doomed(self, &mut doomed, cascade)?;
         Ok(doomed)
     }
 

@@ -9,9 +9,12 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use sqlparser::ast::{Expr, SqlOption};
+
 use super::meaning::keeps_meaning;
+use super::stream_text::name_of;
 use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
-use crate::{Column, Replacement, SqlError, View};
+use crate::{Column, Replacement, SqlError, View, ViewOptions};
 
 /// `view` and its inner views as this build compiles its text, or nothing if that can no longer be bound.
 pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
@@ -20,6 +23,19 @@ pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
     staged.remove(&inner.chain([view.id]).collect());
     let again = crate::contain(|| staged.create_view_from(&view.sql, false));
     (again.ok().and_then(|it| it.view)).map_or_else(Vec::new, |it| staged.with_inner_views(&it))
+}
+
+/// Adds the `old` view's priority and replicas to `settings`, unless they are named there.
+fn keep_protection(old: ViewOptions, settings: &mut Vec<SqlOption>) {
+    let (priority, replicas) = (old.priority.to_string(), old.replicas.to_string());
+    for (name, value) in [("priority", priority), ("replicas", replicas)] {
+        if settings.iter().all(|it| name_of(it) != name) {
+            settings.push(SqlOption::KeyValue {
+                key: name.into(),
+                value: Expr::Identifier(value.as_str().into()),
+            });
+        }
+    }
 }
 
 /// Begins replacements.
@@ -114,7 +130,9 @@ impl Replace for Catalog {
             let new = new.flat_map(|it| staged.with_inner_views(it));
             Vec::from_iter(new.map(|new| (self.view(&new.name).map_or(old.id, |it| it.id), new)))
         };
-        let mut defined = staged.create_view_from(sql, true)?;
+        let mut definition = view_definition(sql)?;
+        keep_protection(self.options(old.id), &mut definition.options);
+        let mut defined = staged.create_view(definition, sql.into(), true)?;
         defined.view = None;
         let mut views = paired(&staged, &old);
         for dependent in dependents {

@@ -149,19 +149,23 @@ fn create(catalog: &mut Catalog, sink: Sink) -> Result<Arc<Sink>, SqlError> {
     Ok(sink)
 }
 
-/// Adds to `doomed` the sinks of its views, or refuses unless `cascade` is set. The outbox goes with the last.
+/// Adds to `doomed` the sinks of its views, or refuses unless that `is_forced`. The outbox goes with the last.
+///
+/// `CASCADE` alone is not enough, because tools such as dbt add it to every `DROP`.
 pub(super) fn add_doomed(
     catalog: &Catalog,
     doomed: &mut BTreeSet<u64>,
-    cascade: bool,
+    is_forced: bool,
 ) -> Result<(), SqlError> {
     for Sink { id, name, view, .. } in catalog.sinks.values().map(|it| &**it) {
         if catalog.view(view).is_some_and(|it| doomed.contains(&it.id))
             && doomed.insert(*id)
-            && !cascade
+            && !is_forced
         {
-            let message =
-                format!("cannot drop {view} because sink {name} depends on it: use CASCADE");
+            let message = format!(
+                "cannot drop {view} because sink {name} depends on it: \
+                 drop the sink first, or use CASCADE FORCE"
+            );
             return Err(SqlError::new("2BP01", message));
         }
     }
