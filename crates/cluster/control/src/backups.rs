@@ -63,7 +63,8 @@ impl ControlState {
     /// The state of a new cluster, whose control log begins with `first_entry`, and whose input
     /// partitions each begin with the first entry that this state needs.
     ///
-    /// To its nodes it looks like a cluster after a full outage, with no witness to wait for.
+    /// To its nodes it looks like a cluster after a full outage, with no witness to wait for. Its sinks are
+    /// paused, since the original may still be sending to their receivers.
     pub fn restored(&self, first_entry: &[u8]) -> Self {
         let mut state = self.without_backups();
         state.mark = Mark::default().after(first_entry);
@@ -72,6 +73,9 @@ impl ControlState {
         (state.past_leaders, state.logged_filters, state.unfinished) = Default::default();
         let partitions = 0..self.input_partitions().unwrap_or(0);
         state.input_starts = partitions.map(|it| self.retention.first_kept(it)).collect();
+        for name in self.catalog.sinks.keys() {
+            Arc::make_mut(&mut Arc::make_mut(&mut state.catalog).sinks[name]).is_paused = true;
+        }
         state
     }
 }

@@ -61,6 +61,16 @@ fn newly_replaced(old: &Catalog, new: &Catalog) -> (Vec<ViewId>, Vec<ViewId>) {
     replaced.into_values().partition(|it| readers.contains(it))
 }
 
+/// The sinks that send otherwise in `new` than in `old`. Following a renamed view does not count.
+fn altered_sinks(old: &Catalog, new: &Catalog) -> impl Iterator<Item = u64> {
+    old.sinks.values().filter_map(|was| {
+        let is = new.sinks.get(&was.name)?;
+        let is_same = (&is.destination, &is.headers, is.is_paused)
+            == (&was.destination, &was.headers, was.is_paused);
+        (!is_same).then_some(was.id)
+    })
+}
+
 /// The views that a statement has named, as opposed to inner views and the outbox.
 fn created_views(catalog: &Catalog) -> Vec<ViewId> {
     let inner = BTreeSet::from_iter(catalog.views().flat_map(|it| it.inner_views()));
@@ -130,6 +140,8 @@ impl Owners {
         let changed = Vec::from_iter(
             (gone.map(|(id, _)| *id))
                 .chain(replaced)
+                .chain(altered_sinks(old, new))
+                .chain((defined.sink.iter().map(|it| it.id)).filter(|id| !is_new(*id)))
                 .chain(change.changed_options().filter(|id| !is_new(*id)))
                 .chain(new.resumed_by(defined)),
         );

@@ -351,7 +351,12 @@ fn sink(sink: &skewproof_query::Sink, progress: Option<&skewproof_gateway::SinkP
         text(&sink.name),
         text(&sink.view),
         text(sink.destination.public()),
-        text(error.map_or("unknown", |it| it.map_or("live", |_| "failing"))),
+        text(match error {
+            _ if sink.is_paused => "paused",
+            None => "unknown",
+            Some(None) => "live",
+            Some(Some(_)) => "failing",
+        }),
         progress.map_or(Value::Null, |it| count(it.delivered)),
         progress.map_or(Value::Null, |it| count(it.backlog)),
         (progress.and_then(|it| it.gateway.as_deref())).map_or(Value::Null, text),

@@ -1,26 +1,26 @@
 //! Hands sinks' changes to webhooks and Kafka topics, as JSON. The gateway's `sinks` module decides what to send.
 
-use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Mutex};
-use std::time::Duration;
+mod kafka;
+mod webhook;
 
-use anyhow::{Context, Result, anyhow, ensure};
-use rdkafka::ClientConfig;
-use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
-use reqwest::header::CONTENT_TYPE;
-use skewproof_gateway::{Receivers, SinkChange};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use skewproof_gateway::{Receivers, SinkChange, Undelivered};
 use skewproof_log::Brokers;
 use skewproof_net::lock;
 use skewproof_query::{Column, Destination, Row, Sink, Topic};
 
-const TIME_LIMIT: Duration = Duration::from_secs(10);
+use self::kafka::Kafka;
+use self::webhook::Webhooks;
 
 /// The connections that all of a gateway's sinks share.
 pub struct Outlets {
     default_brokers: Option<Brokers>,
-    http: LazyLock<reqwest::Result<reqwest::Client>>,
+    webhooks: Webhooks,
     /// By the brokers that a sink names.
-    producers: Mutex<BTreeMap<Option<String>, FutureProducer>>,
+    kafkas: Mutex<BTreeMap<Option<String>, Arc<Kafka>>>,
 }
 
 /// The members of a change's JSON object.
@@ -31,11 +31,14 @@ fn members(
         version,
         diff,
         row,
+        error,
     }: &SinkChange,
 ) -> String {
     let (key, value) = row.as_deref().map_or(("gap", "true"), |row| ("row", row));
+    let error = (error.as_deref()).map(|it| format!(",\"error\":{}", serde_json::json!(it)));
     format!(
-        "\"sequence\":{sequence},\"time_ms\":{time_ms},\"version\":{version},\"diff\":{diff},\"{key}\":{value}"
+        "\"sequence\":{sequence},\"time_ms\":{time_ms},\"version\":{version},\"diff\":{diff},\"{key}\":{value}{}",
+        error.unwrap_or_default()
     )
 }
 
@@ -50,77 +53,58 @@ impl Receivers for Outlets {
         format!("{{{}}}", members.join(",")).into()
     }
 
-    async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<()> {
+    async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<(), Undelivered> {
         let sender = format!("\"sink\":{},\"id\":\"{id}\"", serde_json::json!(sink.name));
         match &sink.destination {
             Destination::Webhook(url) => {
-                let changes = Vec::from_iter(changes.iter().map(members)).join("},{");
-                (self.post(url, format!("{{{sender},\"changes\":[{{{changes}}}]}}"))).await
+                let changes = changes.iter().map(|it| format!("{{{}}}", members(it)));
+                let changes = Vec::from_iter(changes).join(",");
+                let body = format!("{{{sender},\"changes\":[{changes}]}}");
+                self.webhooks.post(url, &sink.headers, body).await
             }
+            Destination::Topic(_) if changes.is_empty() => Ok(()),
             Destination::Topic(topic) => {
-                let messages = changes
-                    .iter()
-                    .map(|it| format!("{{{sender},{}}}", members(it)));
-                self.produce(topic, &sink.name, messages.collect()).await
+                let kafka = self.kafka(topic)?;
+                let partition = sink.partition.context("the sink has no partition")?;
+                let may_be_compacted = kafka.may_be_compacted(&topic.name).await?;
+                let message = |it: &SinkChange| {
+                    let key = match may_be_compacted {
+                        true => format!("{}/{id}/{}/{}", sink.name, it.time_ms, it.sequence),
+                        false => sink.name.clone(),
+                    };
+                    (key, format!("{{{sender},{}}}", members(it)))
+                };
+                let messages = Vec::from_iter(changes.iter().map(message));
+                kafka.produce(&topic.name, partition, &messages).await
             }
         }
+    }
+
+    async fn partition(&self, sink: &Sink) -> Result<Option<i32>> {
+        let Destination::Topic(topic) = &sink.destination else {
+            return Ok(None);
+        };
+        let count = self.kafka(topic)?.partitions(topic.name.clone()).await?;
+        // As librdkafka places a key, which is where the sinks of earlier releases have written.
+        let by_name = (crc32fast::hash(sink.name.as_bytes()) % count).cast_signed();
+        let kept = sink.partition.filter(|it| it.cast_unsigned() < count.get());
+        Ok(kept.or(Some(by_name)))
     }
 }
 
 impl Outlets {
     /// `default_brokers` are those of the topics that name none.
     pub fn new(default_brokers: Option<Brokers>) -> Self {
-        // A redirect would lead to an address that nobody has allowed.
-        let client = || {
-            reqwest::Client::builder()
-                .redirect(reqwest::redirect::Policy::none())
-                .timeout(TIME_LIMIT)
-                .build()
-        };
         Self {
             default_brokers,
-            http: LazyLock::new(client),
-            producers: Mutex::default(),
+            webhooks: Webhooks::new(),
+            kafkas: Mutex::default(),
         }
     }
 
-    async fn post(&self, url: &str, body: String) -> Result<()> {
-        let client = self.http.as_ref().map_err(|error| anyhow!("{error}"))?;
-        let request = client
-            .post(url)
-            .header(CONTENT_TYPE, "application/json")
-            .body(body);
-        let status = request
-            .send()
-            .await
-            .map_err(reqwest::Error::without_url)?
-            .status();
-        ensure!(status.is_success(), "the webhook answered {status}");
-        Ok(())
-    }
-
-    /// One key keeps the messages in one partition, and so in order.
-    async fn produce(&self, topic: &Topic, key: &str, messages: Vec<String>) -> Result<()> {
-        let (producer, mut deliveries) = (self.producer(topic)?, Vec::new());
-        let queued = messages.iter().try_for_each(|message| {
-            let record = FutureRecord::to(&topic.name).key(key).payload(message);
-            producer
-                .send_result(record)
-                .map(|it| deliveries.push(it))
-                .map_err(|(error, _)| error)
-        });
-        for delivery in futures::future::join_all(deliveries).await {
-            delivery?.map_err(|(error, _)| error)?;
-        }
-        Ok(queued?)
-    }
-
-    fn producer(&self, topic: &Topic) -> Result<FutureProducer> {
-        let mut producers = lock(&self.producers);
-        if let Some(known) = producers
-            .get(&topic.brokers)
-            .filter(|it| it.client().fatal_error().is_none())
-        {
+    fn kafka(&self, topic: &Topic) -> Result<Arc<Kafka>> {
+        let mut kafkas = lock(&self.kafkas);
+        if let Some(known) = kafkas.get(&topic.brokers) {
             return Ok(known.clone());
         }
         // Brokers that SQL names are given none of the operator's credentials.
@@ -131,18 +115,8 @@ impl Outlets {
         let brokers = named
             .or(self.default_brokers.clone())
             .context("the gateway has no --source-kafka")?;
-        let mut config = ClientConfig::from_iter(brokers.settings);
-        // A message that timed out could be overtaken by the next, so none ever does.
-        let producer: FutureProducer = config
-            .set("bootstrap.servers", brokers.addresses)
-            .set("client.id", "skewproof")
-            .set("allow.auto.create.topics", "false")
-            .set("enable.idempotence", "true")
-            .set("message.timeout.ms", "0")
-            .set("socket.nagle.disable", "true")
-            .set("reconnect.backoff.max.ms", "1000")
-            .create()?;
-        producers.insert(topic.brokers.clone(), producer.clone());
-        Ok(producer)
+        let kafka = Arc::new(Kafka::new(brokers)?);
+        kafkas.insert(topic.brokers.clone(), kafka.clone());
+        Ok(kafka)
     }
 }

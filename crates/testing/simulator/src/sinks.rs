@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use skewproof_control::{Role, Version};
-use skewproof_gateway::{Client, Receivers, SinkChange};
+use skewproof_gateway::{Client, Receivers, SinkChange, Undelivered};
 use skewproof_net::lock;
 use skewproof_query::{Column, Row, Sink};
 use tokio::task::spawn_local;
@@ -53,6 +53,8 @@ enum Mood {
     Down,
     /// It takes the changes, and its answer is lost.
     Mute,
+    /// It takes only small batches.
+    Narrow,
 }
 
 #[derive(Default)]
@@ -75,14 +77,18 @@ impl Receivers for Receiver {
         text
     }
 
-    async fn send(&self, sink: &Sink, _: &str, changes: &[SinkChange]) -> anyhow::Result<()> {
+    async fn send(&self, sink: &Sink, _: &str, changes: &[SinkChange]) -> Result<(), Undelivered> {
         sleep(Duration::from_millis(5)).await;
         let mut received = lock(&self.0);
-        if received.mood != Mood::Down {
+        if received.mood == Mood::Narrow && changes.len() > 8 {
+            return Err(Undelivered::TooLarge(anyhow::anyhow!("too many")));
+        } else if received.mood != Mood::Down {
             (received.changes.entry(sink.name.clone()).or_default()).extend_from_slice(changes);
         }
-        anyhow::ensure!(received.mood == Mood::Well, "no answer");
-        Ok(())
+        match received.mood {
+            Mood::Well | Mood::Narrow => Ok(()),
+            Mood::Down | Mood::Mute => Err(anyhow::anyhow!("no answer").into()),
+        }
     }
 }
 
@@ -107,7 +113,7 @@ impl Receiver {
         spawn_local(async move {
             while Instant::now() < end {
                 lock(&moody.0).mood =
-                    random.pick(&[Mood::Well, Mood::Well, Mood::Down, Mood::Mute]);
+                    random.pick(&[Mood::Well, Mood::Narrow, Mood::Down, Mood::Mute]);
                 sleep(random.millis(100..3000)).await;
             }
             lock(&moody.0).mood = Mood::Well;

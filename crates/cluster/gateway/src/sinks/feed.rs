@@ -24,10 +24,14 @@ const MAX_UNSAVED_BYTES: usize = 16 << 20;
 pub enum Step {
     /// These are all the view's rows.
     Rows(Rows),
+    /// These are all that do not fail. Up to the next [`Step::Rows`], changes leave out such rows too.
+    GoodRows(Rows),
     /// This is how they differ from those of the version before.
     Changes(Rows),
     /// This version is left out, and perhaps later ones.
     Gap,
+    /// Some of the view's rows fail with this error, and are left out from this version on.
+    Failure(Arc<str>),
 }
 
 pub type Steps = Vec<(Version, Arc<Step>)>;
@@ -51,7 +55,7 @@ struct State {
     /// By their first versions. There is always one.
     stretches: BTreeMap<Version, Stretch>,
     bytes: usize,
-    /// The size of the last [`Step::Rows`].
+    /// The size of the last step that had all rows.
     view_bytes: usize,
     /// The last version that the view's cells were asked about.
     read: Version,
@@ -77,10 +81,23 @@ pub struct Cursor {
 }
 
 impl Step {
+    pub fn failure(&self) -> Option<&Arc<str>> {
+        match self {
+            Self::Failure(error) => Some(error),
+            _ => None,
+        }
+    }
+
+    /// Whether it takes the place of all earlier rows.
+    fn is_whole(&self) -> bool {
+        matches!(self, Self::Rows(_) | Self::GoodRows(_))
+    }
+
     fn bytes(&self) -> usize {
         match self {
-            Self::Rows(rows) | Self::Changes(rows) => rows.bytes(),
+            Self::Rows(rows) | Self::GoodRows(rows) | Self::Changes(rows) => rows.bytes(),
             Self::Gap => 0,
+            Self::Failure(error) => error.len(),
         }
     }
 }
@@ -127,11 +144,11 @@ impl Feed {
         lock(&self.state).bytes
     }
 
-    /// The next steps to save, of which only the first may be [`Step::Rows`]. There may be none yet.
+    /// The next steps to save, of which only the first may have all rows. There may be none yet.
     pub fn peek(&self) -> Result<Steps, Break> {
         let (mut state, mut steps, mut bytes) = (lock(&self.state), Vec::new(), 0);
         for (version, step) in &state.first().steps {
-            if !steps.is_empty() && (bytes >= BATCH_BYTES || matches!(**step, Step::Rows(_))) {
+            if !steps.is_empty() && (bytes >= BATCH_BYTES || step.is_whole()) {
                 break;
             }
             bytes += step.bytes();
@@ -185,6 +202,14 @@ impl Cursor {
         }
     }
 
+    /// Notes that rows fail at `version`, which it has yet to cover. Those before it have no changes.
+    pub fn note_failure(&mut self, version: Version, error: Arc<str>) {
+        self.push(
+            Some((version, Step::Failure(error))),
+            version.saturating_sub(1),
+        );
+    }
+
     fn push(&mut self, step: Option<(Version, Step)>, through: Version) {
         self.next = through.saturating_add(1);
         self.update(|state, news| {
@@ -195,8 +220,8 @@ impl Cursor {
             }
             let (version, step) = step?;
             state.bytes += step.bytes();
-            if let Step::Rows(rows) = &step {
-                state.view_bytes = rows.bytes();
+            if step.is_whole() {
+                state.view_bytes = step.bytes();
             }
             stretch.steps.push_back((version, Arc::new(step)));
             Some(())

@@ -38,6 +38,9 @@ pub struct SinkChange {
     pub diff: i64,
     /// `None` tells of a gap.
     pub row: Option<Arc<str>>,
+    /// For a gap that leaves out only some rows, what is wrong with them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub error: Option<Arc<str>>,
 }
 
 /// Stored as JSON.
@@ -88,8 +91,9 @@ pub struct Journal {
 }
 
 impl SinkChange {
-    fn bytes(&self) -> usize {
-        CHANGE_BYTES + self.row.as_ref().map_or(0, |it| it.len())
+    pub(super) fn bytes(&self) -> usize {
+        let text = self.row.as_ref().or(self.error.as_ref());
+        CHANGE_BYTES + text.map_or(0, |it| it.len())
     }
 }
 
@@ -181,12 +185,12 @@ impl Journal {
         let (mut changes, mut view_bytes) = (Vec::new(), self.rows.bytes());
         for (version, step) in steps {
             let mut rows: Vec<_> = match &**step {
-                Step::Rows(all) => all
+                Step::Rows(all) | Step::GoodRows(all) => all
                     .since(&self.rows)
                     .map(|(row, n)| (Some(row), n))
                     .collect(),
                 Step::Changes(some) => some.iter().map(|(row, n)| (Some(row), n)).collect(),
-                Step::Gap => vec![(None, 0)],
+                Step::Gap | Step::Failure(_) => vec![(None, 0)],
             };
             rows.sort_by_key(|(_, diff)| *diff > 0);
             for (row, diff) in rows {
@@ -196,6 +200,7 @@ impl Journal {
                     version: *version,
                     diff,
                     row: row.cloned(),
+                    error: step.failure().cloned(),
                 };
                 let growth = change.bytes() as isize * diff.signum() as isize;
                 view_bytes = view_bytes.saturating_add_signed(growth);
@@ -234,11 +239,12 @@ impl Journal {
         parts.into_iter().enumerate().map(part).collect()
     }
 
-    /// The next changes to deliver, if there are any, with the cluster that has numbered them.
-    pub fn undelivered(&self) -> Option<(ClusterId, Vec<SinkChange>)> {
+    /// The next changes to deliver, if there are any, with the cluster that has numbered them. The last may
+    /// take them past `max_bytes`.
+    pub fn undelivered(&self, max_bytes: usize) -> Option<(ClusterId, Vec<SinkChange>)> {
         let (cluster, mut bytes) = (self.backlog.front()?.1, 0);
         let batch = self.backlog.iter().take_while(|(_, its, change)| {
-            let has_room = bytes < BATCH_BYTES;
+            let has_room = bytes < max_bytes;
             bytes += change.bytes();
             has_room && *its == cluster
         });

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::Sinks;
 use super::feed::Cursor;
-use super::round::{Key, Rounds, key_of};
+use super::round::{Both, Key, Rounds, key_of, policies};
 use crate::backoff::Backoff;
 use crate::copies::Choices;
 use crate::remote::{Provider, Reader};
@@ -45,7 +45,7 @@ struct Follower {
     /// The follower that it joins once it has caught up.
     elder: Weak<Door>,
     rounds: Rounds,
-    reader: Reader,
+    readers: Both<Reader>,
     /// The last version that the cells have answered for.
     read: Version,
     /// A state under which every cursor belongs here.
@@ -73,7 +73,7 @@ impl Sinks {
                 door: door.clone(),
                 elder: doors.first().cloned().unwrap_or_default(),
                 rounds: Rounds::new(&self.client.0.control.state(), key),
-                reader: self.new_reader(),
+                readers: self.new_readers(),
                 read: 0,
                 checked: None,
                 failing_since: None,
@@ -87,11 +87,11 @@ impl Sinks {
         door.knock.notify_one();
     }
 
-    fn new_reader(&self) -> Reader {
-        Reader {
+    fn new_readers(&self) -> Both<Reader> {
+        std::array::from_fn(|_| Reader {
             id: self.client.0.endpoint.unique(),
             choices: Choices::default(),
-        }
+        })
     }
 }
 
@@ -166,14 +166,17 @@ impl Follower {
     async fn ask(&mut self, state: &Arc<ControlState>, version: Version) {
         let (client, (view, on_error)) = (&self.sinks.client, self.rounds.key);
         let pin = client.0.pins.held_otherwise(state.clone(), view, version);
-        let outcome =
-            match (client.remote(&pin)).cells(Provider { view, on_error }, Some(&self.reader)) {
-                Ok(cells) => self.rounds.step(&self.sinks, &cells).await,
-                Err(unavailable) => Err(unavailable),
-            };
+        let cells = |lane: usize| {
+            let on_error = policies(on_error)[lane];
+            (client.remote(&pin)).cells(Provider { view, on_error }, Some(&self.readers[lane]))
+        };
+        let outcome = match cells(0).and_then(|own| Ok([own, cells(1)?])) {
+            Ok(cells) => self.rounds.step(&self.sinks, &cells).await,
+            Err(unavailable) => Err(unavailable),
+        };
         if let Err(Unavailable(why)) = outcome {
             tracing::debug!("sinks ask for version {version} again: {why}");
-            self.reader.id = client.0.endpoint.unique();
+            (self.readers.iter_mut()).for_each(|it| it.id = client.0.endpoint.unique());
             self.failing_since.get_or_insert_with(Instant::now);
             return self.backoff.pause().await;
         }
@@ -194,7 +197,7 @@ impl Follower {
         }
         if has_skipped {
             self.rounds.reopen();
-            (self.reader, self.failing_since) = (self.sinks.new_reader(), None);
+            (self.readers, self.failing_since) = (self.sinks.new_readers(), None);
         }
         has_skipped
     }

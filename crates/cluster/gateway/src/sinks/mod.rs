@@ -7,6 +7,7 @@
 //! | `round` | one such step, for all the sinks that read one provider |
 //! | `feed` | puts the changes from both in the order of their versions |
 //! | `runner` | numbers them, saves them in the sink's `journal`, and delivers only what that has |
+//! | `courier` | decides what to send after each of the receiver's answers |
 //! | `outbox` | the table that holds the journals |
 //!
 //! # Why nothing is lost, and a repeat can be recognised
@@ -19,6 +20,7 @@
 //! A gateway begins where the journal ends, or after the version up to which the control state says that it
 //! is complete. From there every version is read, or retraced, or announced to the receiver as a *gap*.
 
+mod courier;
 mod feed;
 mod journal;
 mod live;
@@ -37,16 +39,17 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
 use futures::stream::FuturesUnordered;
-use skewproof_control::{Command, SinksReached, Version};
+use skewproof_control::{Command, ControlState, Definition, SinksReached, Version};
 use skewproof_net::lock;
 use skewproof_query::{Column, Row, Sink};
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::courier::Undelivered;
 pub use self::journal::SinkChange;
 pub use self::outbox::SinkProgress;
 use self::runner::Runner;
-use crate::Client;
+use crate::{Client, Submission};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
 const ANSWER_DEADLINE: Duration = Duration::from_secs(2);
@@ -64,8 +67,14 @@ pub trait Receivers: Send + Sync + 'static {
     /// The text that stands for a row. Different rows must have different texts.
     fn encode(&self, columns: &[Column], row: &Row) -> Arc<str>;
 
-    /// Returns once the receiver of a sink, which it knows by the given id, has confirmed `changes`.
-    async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> anyhow::Result<()>;
+    /// Returns once the receiver of a sink, which it knows by the given id, has confirmed `changes`, of which
+    /// there may be none. However it ends, the receiver must get no change without those before it.
+    async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<(), Undelivered>;
+
+    /// The partition that a sink should have, if it has a topic. That is its present one, if that exists.
+    async fn partition(&self, _: &Sink) -> anyhow::Result<Option<i32>> {
+        Ok(None)
+    }
 }
 
 /// What all of a gateway's sinks share.
@@ -172,9 +181,43 @@ impl Sinks {
                 self.start(task.map(drop));
                 (runner, handle)
             };
-            running.insert(sink.id, earlier.remove(&sink.id).unwrap_or_else(start));
+            let (runner, task) = earlier.remove(&sink.id).unwrap_or_else(start);
+            runner.redefine(sink);
+            running.insert(sink.id, (runner, task));
         }
         earlier.values().for_each(|(_, task)| task.abort());
+    }
+
+    /// Succeeds if `sink` has the partition that it should. Otherwise it has the catalog record that one, and
+    /// waits to be cancelled, as all deliveries are when their sink changes.
+    async fn place_in_topic(&self, sink: &Sink) -> anyhow::Result<()> {
+        let partition = self.receivers.partition(sink).await?;
+        if partition == sink.partition {
+            return Ok(());
+        }
+        let (client, sink) = (self.client.clone(), sink.clone());
+        let attempt = move |state: &ControlState| {
+            let mut next = (*state.catalog).clone();
+            let Some(known) = next.sinks.get_mut(&sink.name).filter(|it| ***it == sink) else {
+                return Ok((None, ()));
+            };
+            Arc::make_mut(known).partition = partition;
+            let definition = Definition {
+                sql: format!("-- sink {} takes its partition", sink.id),
+                epoch: state.catalog_epoch,
+                change: state.catalog.change_to(&next),
+                ..Definition::default()
+            };
+            Ok((Some(definition), ()))
+        };
+        // Users' statements may share its batch, so it must not be cancelled with the caller.
+        let logging =
+            async move { (client.log_definition(None, &Submission::default(), attempt)).await };
+        let (done, outcome) = oneshot::channel();
+        self.start(logging.map(|it| drop(done.send(it))));
+        outcome.await??;
+        sleep(ANSWER_DEADLINE + 2 * REVIEW_INTERVAL).await;
+        anyhow::bail!("it has yet to be given a partition")
     }
 
     /// Tells the control log how far the sinks are, so that nothing older is kept for them.

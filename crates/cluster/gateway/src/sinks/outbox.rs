@@ -83,6 +83,18 @@ fn int(number: u64) -> Value {
     Value::Int(number.cast_signed())
 }
 
+fn progress_in(row: &Row) -> SinkProgress {
+    let text = |value: &Value| (!value.is_null()).then(|| value.to_string());
+    SinkProgress {
+        delivered: number(&row[3]),
+        backlog: number(&row[4]),
+        gateway: text(&row[5]),
+        error: text(&row[6]),
+        gaps: number(&row[7]),
+        ..SinkProgress::default()
+    }
+}
+
 fn deletion(sink: Value, number: Value) -> Row {
     let nulls = std::iter::repeat_n(Value::Null, 6);
     Vec::from_iter(
@@ -94,26 +106,26 @@ fn deletion(sink: Value, number: Value) -> Row {
 }
 
 impl Client {
-    /// A sink's records by their numbers, and how many of its changes have been delivered. It has all that any
-    /// gateway had saved before the call.
+    /// A sink's records by their numbers, and its progress. It has all that any gateway
+    /// had saved before the call.
     pub(super) async fn read_journal(
         &self,
         sink: u64,
-    ) -> Result<(BTreeMap<u64, String>, u64), SqlError> {
+    ) -> Result<(BTreeMap<u64, String>, SinkProgress), SqlError> {
         self.until_all_visible(&*self.outbox()?, [UNNUMBERED].into_iter())
             .await?;
-        let (mut records, mut delivered) = (BTreeMap::new(), 0);
+        let (mut records, mut progress) = (BTreeMap::new(), SinkProgress::default());
         for row in self
             .select(&self.outbox_rows(Some((SINK_COLUMN, int(sink))))?)
             .await?
         {
             match row[NUMBER_COLUMN] {
-                Value::Int(PROGRESS) => delivered = number(&row[3]),
+                Value::Int(PROGRESS) => progress = progress_in(&row),
                 Value::Int(END) => {}
                 ref at => drop(records.insert(number(at), row[2].to_string())),
             }
         }
-        Ok((records, delivered))
+        Ok((records, progress))
     }
 
     /// Saves a sink's record. It is a repeat unless it is the first with that number.
@@ -185,18 +197,7 @@ impl Client {
     /// What was last said of each sink.
     pub(super) async fn saved_progress(&self) -> Result<BTreeMap<u64, SinkProgress>, SqlError> {
         let rows = self.outbox_rows(Some((NUMBER_COLUMN, Value::Int(PROGRESS))))?;
-        let text = |value: &Value| (!value.is_null()).then(|| value.to_string());
-        let said = |row: Row| {
-            let progress = SinkProgress {
-                delivered: number(&row[3]),
-                backlog: number(&row[4]),
-                gateway: text(&row[5]),
-                error: text(&row[6]),
-                gaps: number(&row[7]),
-                ..SinkProgress::default()
-            };
-            (number(&row[SINK_COLUMN]), progress)
-        };
+        let said = |row: Row| (number(&row[SINK_COLUMN]), progress_in(&row));
         Ok(self.select(&rows).await?.into_iter().map(said).collect())
     }
 
@@ -217,10 +218,13 @@ impl Client {
                 version < state.head() && !state.footstep(version + 1).is_some_and(is_recent);
             let unreadable = crate::readable(&state, view).err().map(|it| it.message);
             let late = is_late.then(|| "it has yet to save changes that are over 30 s old".into());
+            let paused = sink
+                .is_paused
+                .then(|| "it waits for ALTER SINK ... RESUME".into());
             Some(SinkProgress {
                 version,
                 is_prompt: state.layout.is_prompt(state.provider(view.id)?.view.id),
-                error: said.error.or(unreadable).or(late),
+                error: paused.or(said.error).or(unreadable).or(late),
                 ..said
             })
         };

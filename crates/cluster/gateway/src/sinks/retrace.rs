@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Sinks;
 use super::feed::Cursor;
-use super::round::{Rounds, key_of};
+use super::round::{Rounds, key_of, policies};
 use crate::records::Errand;
 
 /// How many stand-ins a gateway uses at a time.
@@ -161,7 +161,11 @@ impl Sinks {
                 first = Some(version);
             }
             stand_in.version = version;
-            rounds.step(self, &stand_in).await?;
+            let lanes = policies(rounds.key.1).map(|on_error| StandIn {
+                on_error,
+                ..stand_in.clone()
+            });
+            rounds.step(self, &lanes).await?;
         }
         if let Some(first) = first {
             let (view, last, took) = (rounds.key.0, stand_in.version, stand_in.started.elapsed());

@@ -14,7 +14,8 @@ use skewproof_query::Sink;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
-use super::feed::{Break, Feed, Step};
+use super::courier::{Attempt, Courier};
+use super::feed::{Break, Feed, Step, Steps};
 use super::journal::{Journal, Record};
 use super::rows::{MAX_VIEW_BYTES, too_large};
 use super::{SinkProgress, Sinks};
@@ -23,7 +24,6 @@ use crate::Client;
 /// While this much is undelivered, besides the view's rows, no further version is added.
 const BACKLOG_BYTES: usize = 16 << 20;
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
-const LONGEST_DELIVERY_PAUSE: Duration = Duration::from_secs(2);
 /// Each attempt at a view that cannot be sent may read all of it.
 const LONGEST_READING_PAUSE: Duration = Duration::from_secs(10);
 /// A sink is failing while its receiver has taken longer than this over some changes.
@@ -32,12 +32,16 @@ const OVERDUE: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct Runner {
+    /// As it was when this began, for its id and its name.
     sink: Arc<Sink>,
+    /// As it is now.
+    defined: Mutex<Arc<Sink>>,
     state: Mutex<State>,
     /// Each wakes one of its loops.
     to_save: Notify,
     to_deliver: Notify,
     to_report: Notify,
+    altered: Notify,
 }
 
 #[derive(Default)]
@@ -48,19 +52,39 @@ struct State {
     is_in_gap: bool,
     /// How many records the outbox was last seen to have.
     known_records: u64,
+    /// The error of the view's failing rows, once the journal has a gap for it.
+    failure: Option<Arc<str>>,
     view_error: Option<String>,
     receiver_error: Option<String>,
 }
 
+/// `steps` without those that repeat the `known` failure, and the failure that is known after them.
+fn without_known_failures(steps: &Steps, mut known: Option<Arc<str>>) -> (Steps, Option<Arc<str>>) {
+    let mut news = steps.clone();
+    news.retain(|(_, step)| {
+        known.take_if(|_| matches!(**step, Step::Rows(_)));
+        (step.failure()).is_none_or(|it| known.replace(it.clone()).as_ref() != Some(it))
+    });
+    (news, known)
+}
+
 impl Runner {
     pub fn new(sink: Arc<Sink>) -> Self {
-        let (state, to_save, to_deliver, to_report) = Default::default();
+        let (state, to_save, to_deliver, to_report, altered) = Default::default();
         Self {
+            defined: Mutex::new(sink.clone()),
             sink,
             state,
             to_save,
             to_deliver,
             to_report,
+            altered,
+        }
+    }
+
+    pub fn redefine(&self, sink: &Arc<Sink>) {
+        if std::mem::replace(&mut *lock(&self.defined), sink.clone()) != *sink {
+            self.altered.notify_one();
         }
     }
 
@@ -85,7 +109,8 @@ impl Runner {
             delivered: state.journal.next_sequence - state.journal.backlog(),
             backlog: state.journal.backlog(),
             gateway: Some(client.0.endpoint.node().name.to_string()),
-            error: state.receiver_error.clone().or(state.view_error.clone()),
+            error: (state.receiver_error.clone().or(state.view_error.clone()))
+                .or(state.failure.as_deref().map(String::from)),
             gaps: state.journal.gaps,
             ..SinkProgress::default()
         }
@@ -118,13 +143,15 @@ impl Runner {
         let control = sinks.client.fresh_state().await?;
         let saved = control.sink_version(self.sink.id);
         let next = saved.context("the sink has been dropped")? + 1;
-        let (records, delivered) = sinks.client.read_journal(self.sink.id).await?;
+        let (records, progress) = sinks.client.read_journal(self.sink.id).await?;
         let first = records.keys().next().copied().unwrap_or(0);
-        let mut journal = Journal::starting_at(first, delivered, control.cluster);
+        let mut journal = Journal::starting_at(first, progress.delivered, control.cluster);
         for (number, body) in records {
             ensure!(number == journal.numbers.end, "the journal lacks a record");
             journal.push(serde_json::from_str(&body)?);
         }
+        // The gaps that stood in for refused changes have no records.
+        journal.gaps = journal.gaps.max(progress.gaps);
         // The journal may have only a part of its last version.
         let next = next.max(journal.version);
         lock(&self.state).journal = journal;
@@ -192,19 +219,20 @@ impl Runner {
                         error: None,
                     });
                 }
+                let (news, failure) = without_known_failures(&steps, state.failure.clone());
                 let Some(records) =
                     state
                         .journal
-                        .records_for(&steps, sinks.limit(MAX_VIEW_BYTES), sinks.now_ms())
+                        .records_for(&news, sinks.limit(MAX_VIEW_BYTES), sinks.now_ms())
                 else {
                     let error = Some(too_large());
                     return Ok(Break { version, error });
                 };
                 state.is_in_gap = false;
-                state
-                    .view_error
-                    .take()
-                    .inspect(|_| self.to_report.notify_one());
+                if state.view_error.take().is_some() || state.failure != failure {
+                    self.to_report.notify_one();
+                }
+                state.failure = failure;
                 records
             };
             self.append(sinks, records).await?;
@@ -241,39 +269,72 @@ impl Runner {
         Ok(())
     }
 
+    /// Delivers as the sink is defined now, and starts again whenever that changes.
     async fn deliver(&self, sinks: &Sinks) -> Infallible {
-        let mut pause = FIRST_PAUSE;
-        let note = |why: Option<String>| {
-            let earlier = std::mem::replace(&mut lock(&self.state).receiver_error, why.clone());
-            if why.is_none() || why != earlier {
-                self.to_report.notify_one();
-            }
-        };
         loop {
-            let undelivered = lock(&self.state).journal.undelivered();
+            let sink = lock(&self.defined).clone();
+            tokio::select! {
+                biased;
+                () = self.altered.notified() => {}
+                never = self.deliver_to(sinks, &sink), if !sink.is_paused => return never,
+            }
+            self.note_receiver(None);
+        }
+    }
+
+    async fn deliver_to(&self, sinks: &Sinks, sink: &Sink) -> Infallible {
+        let mut courier = Courier::new(&*sinks.receivers, sink);
+        let mut is_placed = sink.partition.is_some();
+        loop {
+            let undelivered = lock(&self.state).journal.undelivered(courier.max_bytes());
             let Some((cluster, changes)) = undelivered else {
+                courier.note_caught_up();
                 self.to_deliver.notified().await;
                 continue;
             };
-            let id = format!("{cluster:08x}-{}", self.sink.id);
-            let mut sending = pin!(sinks.receivers.send(&self.sink, &id, &changes));
-            let outcome = match timeout(OVERDUE, &mut sending).await {
-                Ok(outcome) => outcome,
-                Err(_) => {
-                    note(Some("the receiver does not confirm its changes".into()));
-                    sending.await
+            let id = format!("{cluster:08x}-{}", sink.id);
+            let sending = async {
+                match is_placed {
+                    false if let Err(error) = sinks.place_in_topic(sink).await => {
+                        courier.put_off(&error)
+                    }
+                    _ => courier.deliver(&id, &changes).await,
                 }
             };
-            if let Err(error) = outcome {
-                note(Some(format!("{error:#}")));
-                sleep(pause).await;
-                pause = LONGEST_DELIVERY_PAUSE.min(2 * pause);
-            } else {
-                lock(&self.state).journal.confirm(changes.len());
-                note(None);
-                self.to_save.notify_one();
-                pause = FIRST_PAUSE;
+            match self.watch(sending).await {
+                Attempt::Confirmed { changes, gaps } => {
+                    let mut state = lock(&self.state);
+                    state.journal.confirm(changes);
+                    state.journal.gaps += gaps;
+                    drop(state);
+                    self.note_receiver(None);
+                    self.to_save.notify_one();
+                    is_placed = true;
+                }
+                Attempt::Failed { why, pause } => {
+                    self.note_receiver(Some(why));
+                    // The topic may have been made again, with fewer partitions.
+                    is_placed = false;
+                    sleep(pause).await;
+                }
             }
+        }
+    }
+
+    /// Waits for `sending`, and says so if that takes long.
+    async fn watch(&self, sending: impl Future<Output = Attempt>) -> Attempt {
+        let mut sending = pin!(sending);
+        if let Ok(attempt) = timeout(OVERDUE, &mut sending).await {
+            return attempt;
+        }
+        self.note_receiver(Some("the receiver does not confirm its changes".into()));
+        sending.await
+    }
+
+    fn note_receiver(&self, error: Option<String>) {
+        let earlier = std::mem::replace(&mut lock(&self.state).receiver_error, error.clone());
+        if error.is_none() || error != earlier {
+            self.to_report.notify_one();
         }
     }
 

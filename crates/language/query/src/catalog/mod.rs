@@ -51,7 +51,7 @@ pub struct Defined {
     pub tag: String,
     /// The stream that it created.
     pub stream: Option<Arc<Stream>>,
-    /// The sink that it created.
+    /// The sink that it created, or gave another destination.
     pub sink: Option<Arc<Sink>>,
     /// The view that it created.
     pub view: Option<Arc<View>>,

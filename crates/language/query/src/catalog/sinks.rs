@@ -18,6 +18,16 @@ pub struct Sink {
     pub view: String,
     /// Where the changes go.
     pub destination: Destination,
+    /// The names and values of a webhook's further headers. The values may be secrets.
+    #[serde(default)]
+    pub headers: Vec<(String, String)>,
+    /// The partition of its topic. A gateway records it before the first delivery, so that the
+    /// changes stay in order when the topic grows.
+    #[serde(default)]
+    pub partition: Option<i32>,
+    /// Whether its changes are only saved, and not delivered.
+    #[serde(default)]
+    pub is_paused: bool,
 }
 
 /// Where a sink sends.

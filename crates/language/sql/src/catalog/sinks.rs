@@ -1,13 +1,14 @@
-//! `CREATE SINK` and `DROP SINK`.
+//! `CREATE SINK`, `ALTER SINK` and `DROP SINK`.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use sqlparser::ast::SqlOption;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 
 use super::{Catalog, Define, Kind, Steps, wrong_kind};
-use crate::tokens::{Unparsed, is_word};
+use crate::tokens::{Unparsed, is_word, parse_word};
 use crate::topic::{TopicOptions, take_string};
 use crate::{Defined, Destination, OUTBOX, Sink, SqlError, syntax};
 
@@ -15,11 +16,28 @@ use crate::{Defined, Destination, OUTBOX, Sink, SqlError, syntax};
 const OUTBOX_COLUMNS: &str = "sink BIGINT, number BIGINT, body TEXT, reached BIGINT, backlog BIGINT, \
     gateway TEXT, error TEXT, gaps BIGINT, PRIMARY KEY (sink, number)";
 
+/// These say where a request goes and how it is framed, so they are not for a user to choose.
+const OWN_HEADERS: [&str; 7] = [
+    "Host",
+    "Connection",
+    "Content-Encoding",
+    "Content-Length",
+    "Content-Type",
+    "Transfer-Encoding",
+    "Upgrade",
+];
+const MAX_HEADER_BYTES: usize = 16 << 10;
+
 pub(crate) enum SinkStatement {
     /// The sink has no id yet.
     Create {
         sink: Sink,
         if_not_exists: bool,
+    },
+    Alter {
+        name: String,
+        if_exists: bool,
+        alteration: Alteration,
     },
     Drop {
         names: Vec<String>,
@@ -27,18 +45,28 @@ pub(crate) enum SinkStatement {
     },
 }
 
+pub(crate) enum Alteration {
+    Pause,
+    Resume,
+    SendTo(Destination, Headers),
+}
+
+type Headers = Vec<(String, String)>;
+
 impl SinkStatement {
     pub fn is_next(parser: &Parser) -> bool {
-        ["CREATE", "DROP"]
+        ["CREATE", "ALTER", "DROP"]
             .iter()
             .any(|it| is_word(parser.peek_token_ref(), it))
             && is_word(parser.peek_nth_token_ref(1), "SINK")
     }
 
     pub fn parse(parser: &mut Parser) -> Result<Self, Unparsed> {
-        let is_drop = is_word(&parser.next_token(), "DROP");
+        let verb = parser.next_token();
         parser.advance_token();
-        if is_drop {
+        if is_word(&verb, "ALTER") {
+            return Self::parse_alter(parser);
+        } else if is_word(&verb, "DROP") {
             let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
             let names = parser.parse_comma_separated(|it| it.parse_object_name(false))?;
             let names = names
@@ -51,15 +79,38 @@ impl SinkStatement {
         let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
         parser.expect_keyword_is(Keyword::FROM)?;
         let view = syntax::relation_name(&parser.parse_object_name(false)?)?;
-        let destination = destination(parser.parse_options(Keyword::WITH)?)?;
+        let (destination, headers) = destination(parser.parse_options(Keyword::WITH)?)?;
         Ok(Self::Create {
             sink: Sink {
                 id: 0,
                 name,
                 view,
                 destination,
+                headers,
+                partition: None,
+                is_paused: false,
             },
             if_not_exists,
+        })
+    }
+
+    fn parse_alter(parser: &mut Parser) -> Result<Self, Unparsed> {
+        let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+        let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
+        let alteration = if parse_word(parser, "PAUSE") {
+            Alteration::Pause
+        } else if parse_word(parser, "RESUME") {
+            Alteration::Resume
+        } else if parser.peek_keyword(Keyword::SET) {
+            let (destination, headers) = destination(parser.parse_options(Keyword::SET)?)?;
+            Alteration::SendTo(destination, headers)
+        } else {
+            return Err(SqlError::unsupported("ALTER SINK other than PAUSE, RESUME or SET").into());
+        };
+        Ok(Self::Alter {
+            name,
+            if_exists,
+            alteration,
         })
     }
 
@@ -80,15 +131,24 @@ impl SinkStatement {
                     ));
                 }
             }
+            Self::Alter {
+                name,
+                if_exists,
+                alteration,
+            } => {
+                defined.tag = "ALTER SINK".into();
+                match catalog.sinks.get_mut(&name) {
+                    Some(sink) => defined.sink = alter(sink, alteration),
+                    None if if_exists => {}
+                    None => return Err(no_sink(&name)),
+                }
+            }
             Self::Drop { names, if_exists } => {
                 if let Some(name) = names
                     .iter()
                     .find(|it| !if_exists && !catalog.sinks.contains_key(*it))
                 {
-                    return Err(SqlError::new(
-                        "42704",
-                        format!("sink \"{name}\" does not exist"),
-                    ));
+                    return Err(no_sink(name));
                 }
                 let mut doomed = names
                     .iter()
@@ -103,13 +163,65 @@ impl SinkStatement {
     }
 }
 
-fn destination(mut options: Vec<sqlparser::ast::SqlOption>) -> Result<Destination, SqlError> {
+fn no_sink(name: &str) -> SqlError {
+    SqlError::new("42704", format!("sink \"{name}\" does not exist"))
+}
+
+/// Returns the sink if it has been given a destination.
+fn alter(shared: &mut Arc<Sink>, alteration: Alteration) -> Option<Arc<Sink>> {
+    let sink = Arc::make_mut(shared);
+    match alteration {
+        Alteration::Pause => sink.is_paused = true,
+        Alteration::Resume => sink.is_paused = false,
+        Alteration::SendTo(destination, headers) => {
+            // Other addresses may lead to the same brokers.
+            let is_same_topic = destination.public() == sink.destination.public();
+            sink.partition = sink.partition.filter(|_| is_same_topic);
+            (sink.destination, sink.headers) = (destination, headers);
+            return Some(shared.clone());
+        }
+    }
+    None
+}
+
+/// Reads lines of `Name: value`. No error quotes a line, since it may be a secret.
+fn headers(text: &str) -> Result<Headers, SqlError> {
+    let header = |line: &str| {
+        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
+        let is_valid = |(name, value): &(&str, &str)| {
+            !name.is_empty()
+                && name.chars().all(is_plain)
+                && value.chars().all(|it| it.is_ascii_graphic() || it == ' ')
+        };
+        let why = match line.split_once(':').filter(is_valid) {
+            None => "headers must be lines of the form 'Name: value', in ASCII".into(),
+            Some(_) if text.len() > MAX_HEADER_BYTES => {
+                format!("headers may have at most {MAX_HEADER_BYTES} bytes")
+            }
+            Some((name, _)) if OWN_HEADERS.iter().any(|it| it.eq_ignore_ascii_case(name)) => {
+                format!("a sink cannot be given the header {name}")
+            }
+            Some((name, value)) => return Ok((name.into(), value.trim().into())),
+        };
+        Err(SqlError::new("22023", why))
+    };
+    let lines = text.lines().map(str::trim);
+    lines.filter(|it| !it.is_empty()).map(header).collect()
+}
+
+fn destination(mut options: Vec<SqlOption>) -> Result<(Destination, Headers), SqlError> {
     let invalid = |message| Err(SqlError::new("22023", message));
     let mut names = Vec::from_iter(options.iter().map(super::stream_text::name_of));
     names.sort();
-    let is_known =
-        ["webhook", "kafka_topic", "kafka_brokers kafka_topic"].contains(&&*names.join(" "));
+    let is_known = [
+        "webhook",
+        "headers webhook",
+        "kafka_topic",
+        "kafka_brokers kafka_topic",
+    ]
+    .contains(&&*names.join(" "));
     let url = take_string(&mut options, "webhook")?;
+    let headers = headers(&take_string(&mut options, "headers")?.unwrap_or_default())?;
     match (
         url,
         TopicOptions::take_for_stream(&mut options, &[])?.topic_after(0),
@@ -118,12 +230,16 @@ fn destination(mut options: Vec<sqlparser::ast::SqlOption>) -> Result<Destinatio
             let is_http = url.starts_with("http://") || url.starts_with("https://");
             let is_clean = url.chars().all(|it| it.is_ascii_graphic() && it != '\\');
             match Destination::Webhook(url) {
-                webhook if is_http && is_clean && !webhook.public().is_empty() => Ok(webhook),
+                webhook if is_http && is_clean && !webhook.public().is_empty() => {
+                    Ok((webhook, headers))
+                }
                 _ => invalid("webhook must be a URL that starts with http:// or https://"),
             }
         }
-        (_, Some(topic)) if is_known => Ok(Destination::Topic(Box::new(topic))),
-        _ => invalid("a sink takes either webhook, or kafka_topic and perhaps kafka_brokers"),
+        (_, Some(topic)) if is_known => Ok((Destination::Topic(Box::new(topic)), headers)),
+        _ => invalid(
+            "a sink takes either webhook and perhaps headers, or kafka_topic and perhaps kafka_brokers",
+        ),
     }
 }
 

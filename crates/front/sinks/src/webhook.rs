@@ -1,0 +1,82 @@
+//! Posts to webhooks, and says what their answers mean.
+
+use std::sync::LazyLock;
+use std::time::{Duration, SystemTime};
+
+use anyhow::anyhow;
+use reqwest::StatusCode;
+use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use skewproof_gateway::Undelivered;
+
+const TIME_LIMIT: Duration = Duration::from_secs(10);
+
+pub struct Webhooks(LazyLock<reqwest::Result<reqwest::Client>>);
+
+impl Webhooks {
+    pub fn new() -> Self {
+        // A redirect would lead to an address that nobody has allowed.
+        Self(LazyLock::new(|| {
+            reqwest::Client::builder()
+                .redirect(reqwest::redirect::Policy::none())
+                .timeout(TIME_LIMIT)
+                .build()
+        }))
+    }
+
+    pub async fn post(
+        &self,
+        url: &str,
+        headers: &[(String, String)],
+        body: String,
+    ) -> Result<(), Undelivered> {
+        let client = self.0.as_ref().map_err(|error| anyhow!("{error}"))?;
+        let mut request = client.post(url).header(CONTENT_TYPE, "application/json");
+        for (name, value) in headers {
+            request = request.header(name, value);
+        }
+        let answer = request.body(body).send().await;
+        let answer = answer.map_err(|it| anyhow::Error::from(it.without_url()))?;
+        if answer.status().is_success() {
+            return Ok(());
+        }
+        let why = anyhow!("the webhook answered {}", answer.status());
+        let pause = answer.headers().get(RETRY_AFTER);
+        let pause = pause.and_then(|it| requested_pause(it.to_str().ok()?, SystemTime::now()));
+        Err(match (answer.status(), pause) {
+            (StatusCode::BAD_REQUEST | StatusCode::UNPROCESSABLE_ENTITY, _) => {
+                Undelivered::Invalid(why)
+            }
+            (StatusCode::PAYLOAD_TOO_LARGE, _) => Undelivered::TooLarge(why),
+            (_, Some(pause)) => Undelivered::Busy(why, pause),
+            (_, None) => Undelivered::Failed(why),
+        })
+    }
+}
+
+/// Reads a `Retry-After`, which is a number of seconds or a date.
+fn requested_pause(header: &str, now: SystemTime) -> Option<Duration> {
+    let until_date = || {
+        httpdate::parse_http_date(header)
+            .ok()?
+            .duration_since(now)
+            .ok()
+    };
+    header
+        .parse()
+        .ok()
+        .map(Duration::from_secs)
+        .or_else(until_date)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pause_is_given_in_seconds_or_by_a_date() {
+        let pause = |it| requested_pause(it, SystemTime::UNIX_EPOCH).map(|it| it.as_secs());
+        assert_eq!(pause("20"), Some(20));
+        assert_eq!(pause("Thu, 01 Jan 1970 00:01:00 GMT"), Some(60));
+        assert_eq!(pause("-1"), None);
+    }
+}
