@@ -7,6 +7,8 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+import pytest
+
 from support.harness import BINARY, PATIENCE, Cluster, eventually, patiently
 from support.receivers import ALERTS, STATE, Webhook, webhook  # noqa: F401
 
@@ -139,7 +141,7 @@ def test_versions_from_before_and_after_a_shared_view_was_narrowed_are_delivered
         flashes.await_in(webhook)
 
 
-def test_a_restored_sink_delivers_its_backlog_and_then_starts_anew_under_another_id(tmp_path: Path, webhook: Webhook) -> None:
+def test_a_restored_sink_waits_then_delivers_its_backlog_and_starts_anew_under_another_id(tmp_path: Path, webhook: Webhook) -> None:
     def run(*words: object) -> None:
         subprocess.run([BINARY, *map(str, words)], check=True, timeout=PATIENCE)
 
@@ -152,7 +154,10 @@ def test_a_restored_sink_delivers_its_backlog_and_then_starts_anew_under_another
         run("backup", "--cluster", cluster.directory / "cluster.json", "--to", tmp_path / "backup")
     run("restore", "--from", tmp_path / "backup", "--dir", tmp_path / "second")
     webhook.status = 200
-    with Cluster(tmp_path / "second", workers=1):
+    with Cluster(tmp_path / "second", workers=1) as cluster:
+        cluster.await_rows(STATE, [("paused", 4)])
+        assert webhook.story() == []
+        cluster.sql("ALTER SINK pager RESUME")
         eventually(lambda: webhook.story() == [(1, 1), (2, 1), (2, -1), (1, 1)])
         assert [len(list(run)) for _, run in itertools.groupby(it["id"] for it in webhook.changes())] == [3, 1]
 
@@ -173,7 +178,7 @@ def test_a_table_that_is_altered_is_sent_again_with_its_new_columns(tmp_path: Pa
             assert webhook.rows() == [tuple(row.values())]
 
 
-def test_versions_in_which_the_view_fails_are_a_gap(tmp_path: Path, webhook: Webhook) -> None:
+def test_a_row_that_fails_for_a_while_is_a_gap(tmp_path: Path, webhook: Webhook) -> None:
     with Cluster(tmp_path, workers=1) as cluster:
         cluster.sql("""CREATE TABLE t (k INT PRIMARY KEY, n INT); INSERT INTO t VALUES (1, 1);
             CREATE MATERIALIZED VIEW v WITH (on_error = 'fail') AS SELECT k, 6 / sum(n) AS share FROM t GROUP BY k""")
@@ -185,3 +190,31 @@ def test_versions_in_which_the_view_fails_are_a_gap(tmp_path: Path, webhook: Web
         eventually(lambda: webhook.rows() == [(1, 3)])
         assert [it["diff"] for it in webhook.changes()] == [1, 0, -1, 1]
         cluster.await_rows("SELECT state, gaps FROM skewproof.sinks", [("live", 1)])
+
+
+@pytest.mark.parametrize(
+    "query",
+    [
+        "SELECT k FROM s GROUP BY k HAVING sum(level) / min(weight) > 0",
+        "SELECT k FROM s WHERE 1 / weight > 0 GROUP BY k HAVING sum(level) > 0",
+        "SELECT k FROM (SELECT k, sum(level / weight) AS total FROM s GROUP BY k ORDER BY k LIMIT 999) t WHERE total > 0",
+    ],
+    ids=["group", "record", "source"],
+)
+def test_no_good_row_is_missed_beside_one_that_fails(tmp_path: Path, webhook: Webhook, query: str) -> None:
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 300, workers=2) as cluster:
+        cluster.sql(f"CREATE STREAM s (k INT, level INT, weight INT); CREATE MATERIALIZED VIEW alerts AS {query}")
+        cluster.sql(f"CREATE SINK pager FROM alerts {webhook.options}")
+        flashes = Flashes(cluster, team=1)
+        flashes.flash()
+        patiently(lambda: cluster.sql("INSERT INTO s VALUES (-1, 0, 0)"))
+        flashes.flash()
+        with paused(cluster, "worker") as workers:
+            flashes.flash()
+            for name in workers:
+                cluster.kill(name)
+        flashes.flash()
+        eventually(lambda: sorted(webhook.story()) == sorted(itertools.chain(*flashes.owed)))
+        (gap,) = (it for it in webhook.changes() if "gap" in it)
+        assert gap["sequence"] == 2 * KEYS and "division by zero" in gap["error"]
+        cluster.await_rows("SELECT state, gaps FROM skewproof.sinks", [("failing", 1)])

@@ -95,6 +95,8 @@ def test_a_sink_follows_its_view_until_one_of_them_is_dropped(tmp_path: Path, we
         eventually(lambda: webhook.rows() == [(1, text)])
         for statement, why in {
             "DROP MATERIALIZED VIEW pages": "sink pager depends",
+            "DROP MATERIALIZED VIEW pages CASCADE": "sink pager depends",
+            "DROP STREAM s CASCADE": "sink pager depends",
             f"CREATE SINK pager FROM pages {webhook.options}": "already exists",
             f"CREATE SINK other FROM s {webhook.options}": "not a materialized view",
             "CREATE SINK other FROM pages WITH (webhook = 'nowhere')": "must be a URL",
@@ -106,7 +108,7 @@ def test_a_sink_follows_its_view_until_one_of_them_is_dropped(tmp_path: Path, we
         }.items():
             with pytest.raises(errors.DatabaseError, match=why):
                 cluster.sql(statement)
-        cluster.sql("DROP STREAM s CASCADE")
+        cluster.sql("DROP STREAM s CASCADE FORCE")
         assert cluster.sql("SELECT sink FROM skewproof.sinks UNION ALL SELECT view FROM skewproof.views") == []
 
 
@@ -148,8 +150,11 @@ def test_a_user_may_name_only_the_addresses_that_an_administrator_allows(tmp_pat
                 (ann, f"CREATE SINK other FROM alerts WITH (webhook = '{webhook.base}/hooks/../admin')"),
                 (bob, f"CREATE SINK other FROM alerts {webhook.options}"),
                 (bob, "DROP SINK pager"),
+                (bob, "ALTER SINK pager PAUSE"),
+                (ann, f"ALTER SINK pager SET (webhook = '{webhook.base}/admin')"),
             ]:
                 with pytest.raises(errors.InsufficientPrivilege):
                     user.execute(statement)
             eventually(lambda: webhook.rows() == [(1,)])
+            ann.execute("ALTER SINK pager PAUSE")
             ann.execute("DROP SINK pager")

@@ -3,7 +3,7 @@
 import json
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -50,15 +50,21 @@ class Webhook(Received):
         super().__init__()
         webhook, self.status = self, 200
         self.paths: set[str] = set()
+        self.answer: Callable[[bytes], int] = lambda _: self.status
+        self.answer_headers = {"Location": "/elsewhere"}
+        self.last_headers: dict[str, str] = {}
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                body, status = json.loads(self.rfile.read(int(self.headers["Content-Length"]))), webhook.status
+                text = self.rfile.read(int(self.headers["Content-Length"]))
+                body, status = json.loads(text), webhook.answer(text)
+                webhook.last_headers = {name.lower(): value for name, value in self.headers.items()}
                 webhook.paths.add(self.path)
                 if status == 200:
                     webhook.arrivals.extend({"id": body["id"], **it} for it in body["changes"])
                 self.send_response(status)
-                self.send_header("Location", "/elsewhere")
+                for header in webhook.answer_headers.items():
+                    self.send_header(*header)
                 self.end_headers()
 
             def log_message(self, *_: object) -> None:

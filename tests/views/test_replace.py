@@ -1,5 +1,7 @@
 """CREATE OR REPLACE changes a view at one version, and DROP asks before it loses something."""
 
+from contextlib import closing
+
 import psycopg
 import pytest
 
@@ -47,6 +49,25 @@ def test_readers_of_a_replaced_view_see_the_old_one_and_then_the_new_one(cluster
     for connection in held, kept, broken:
         connection.close()
     cluster.await_rows("SELECT count(*) = count(DISTINCT worker) FROM skewproof.workers WHERE view = 'takings'", [(True,)])
+
+
+def test_a_replaced_view_keeps_its_inner_views_for_as_long_as_it_is_read(cluster: Cluster) -> None:
+    groups = f"{REPLACE} ranked AS SELECT k, count(*) AS n FROM hits GROUP BY k"
+    cluster.sql(f"CREATE STREAM hits (k INT); {groups} ORDER BY n DESC, k LIMIT 1")
+    cluster.sql("INSERT INTO hits VALUES (1), (1), (2)")
+    with cluster.connect() as held, closing(cluster.connect()) as reader:
+        held.execute("BEGIN READ ONLY")
+        held.execute("SELECT current_version()")
+        with pytest.raises(psycopg.errors.UndefinedTable), reader.cursor().copy("COPY (SUBSCRIBE ranked) TO STDOUT") as copy:
+            versions = updates(copy)
+            assert next(versions)[1] == {("1", "2")}
+            cluster.sql(groups)
+            cluster.sql("INSERT INTO hits VALUES (2)")
+            next(rows for _, rows in versions if rows == {("1", "2"), ("2", "2")})
+            assert cluster.sql("SELECT count(*) > 0 FROM skewproof.workers WHERE view = 'ranked#1'") == [(True,)]
+            assert held.execute("SELECT * FROM ranked").fetchall() == [(1, 2)]
+            cluster.sql("DROP MATERIALIZED VIEW ranked")
+            list(versions)
 
 
 def test_the_views_that_read_a_replaced_view_change_with_it(cluster):

@@ -32,6 +32,8 @@ pub enum Step {
     Gap,
     /// Some of the view's rows fail with this error, and are left out from this version on.
     Failure(Arc<str>),
+    /// Some changes of this version are left out, for this reason.
+    Omission(Arc<str>),
 }
 
 pub type Steps = Vec<(Version, Arc<Step>)>;
@@ -81,9 +83,9 @@ pub struct Cursor {
 }
 
 impl Step {
-    pub fn failure(&self) -> Option<&Arc<str>> {
+    pub fn error(&self) -> Option<&Arc<str>> {
         match self {
-            Self::Failure(error) => Some(error),
+            Self::Failure(error) | Self::Omission(error) => Some(error),
             _ => None,
         }
     }
@@ -97,7 +99,7 @@ impl Step {
         match self {
             Self::Rows(rows) | Self::GoodRows(rows) | Self::Changes(rows) => rows.bytes(),
             Self::Gap => 0,
-            Self::Failure(error) => error.len(),
+            Self::Failure(error) | Self::Omission(error) => error.len(),
         }
     }
 }
@@ -202,12 +204,9 @@ impl Cursor {
         }
     }
 
-    /// Notes that rows fail at `version`, which it has yet to cover. Those before it have no changes.
-    pub fn note_failure(&mut self, version: Version, error: Arc<str>) {
-        self.push(
-            Some((version, Step::Failure(error))),
-            version.saturating_sub(1),
-        );
+    /// Notes that rows are left out at `version`, which it has yet to cover. Those before it have no changes.
+    pub fn note(&mut self, version: Version, why: Step) {
+        self.push(Some((version, why)), version.saturating_sub(1));
     }
 
     fn push(&mut self, step: Option<(Version, Step)>, through: Version) {

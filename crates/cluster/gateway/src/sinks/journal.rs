@@ -190,7 +190,7 @@ impl Journal {
                     .map(|(row, n)| (Some(row), n))
                     .collect(),
                 Step::Changes(some) => some.iter().map(|(row, n)| (Some(row), n)).collect(),
-                Step::Gap | Step::Failure(_) => vec![(None, 0)],
+                Step::Gap | Step::Failure(_) | Step::Omission(_) => vec![(None, 0)],
             };
             rows.sort_by_key(|(_, diff)| *diff > 0);
             for (row, diff) in rows {
@@ -200,7 +200,7 @@ impl Journal {
                     version: *version,
                     diff,
                     row: row.cloned(),
-                    error: step.failure().cloned(),
+                    error: step.error().cloned(),
                 };
                 let growth = change.bytes() as isize * diff.signum() as isize;
                 view_bytes = view_bytes.saturating_add_signed(growth);

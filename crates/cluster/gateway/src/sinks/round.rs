@@ -18,7 +18,7 @@ use tokio::time::Instant;
 use super::Sinks;
 use super::feed::{Cursor, Step};
 use super::outbox::USER;
-use super::rows::{MAX_VIEW_BYTES, Rows, too_large};
+use super::rows::{MAX_ROW_BYTES, MAX_VIEW_BYTES, Rows, too_large};
 
 /// New selections may have to take turns, and each turn is one more advance to the same version.
 const MAX_ADVANCES: usize = 256;
@@ -238,9 +238,13 @@ impl Member {
             return Ok(());
         };
         let (changes, mut rows): (&[(Row, i64)], _) = (update.changes(), Rows::default());
+        let mut has_huge_row = false;
         for (count, (row, copies)) in (1..).zip(changes) {
             let text = sinks.receivers.encode(&cursor.source.rows.columns, row);
-            rows.add(&text, *copies);
+            match text.len() > MAX_ROW_BYTES {
+                true => has_huge_row = true,
+                false => rows.add(&text, *copies),
+            }
             if rows.bytes() > sinks.limit(MAX_VIEW_BYTES) * (1 + usize::from(following.has_rows)) {
                 cursor.give_up(Some(too_large()));
                 return Ok(());
@@ -259,7 +263,11 @@ impl Member {
         } else if let Some(failure) = &mut self.failure
             && !std::mem::replace(&mut failure.is_noted, true)
         {
-            cursor.note_failure(version, failure.error.clone());
+            cursor.note(version, Step::Failure(failure.error.clone()));
+        }
+        if has_huge_row {
+            let why = format!("a row takes over {} MiB as JSON", MAX_ROW_BYTES >> 20);
+            cursor.note(version, Step::Omission(why.into()));
         }
         debug_assert_eq!(update.version(), version);
         cursor.advance(version, step);

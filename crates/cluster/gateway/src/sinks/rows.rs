@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 /// A gateway keeps all the rows of a sink's view, and they may take this much.
 pub const MAX_VIEW_BYTES: usize = 64 << 20;
+/// A journal's record has a row's text in quotes, which may double it, and must fit in one request for input.
+pub const MAX_ROW_BYTES: usize = skewproof_input::MAX_RECORDS_BYTES / 2 - (1 << 20);
 /// About what a change takes besides its row's text.
 pub const CHANGE_BYTES: usize = 64;
 

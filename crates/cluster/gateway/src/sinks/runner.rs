@@ -61,9 +61,12 @@ struct State {
 /// `steps` without those that repeat the `known` failure, and the failure that is known after them.
 fn without_known_failures(steps: &Steps, mut known: Option<Arc<str>>) -> (Steps, Option<Arc<str>>) {
     let mut news = steps.clone();
-    news.retain(|(_, step)| {
-        known.take_if(|_| matches!(**step, Step::Rows(_)));
-        (step.failure()).is_none_or(|it| known.replace(it.clone()).as_ref() != Some(it))
+    news.retain(|(_, step)| match &**step {
+        Step::Failure(error) => known.replace(error.clone()).as_ref() != Some(error),
+        step => {
+            known.take_if(|_| matches!(step, Step::Rows(_)));
+            true
+        }
     });
     (news, known)
 }
