@@ -43,6 +43,10 @@ def test_a_quota_counts_no_inner_views(teams: SecuredCluster) -> None:
 
 
 def test_a_replacement_stays_critical_unless_it_says_otherwise(teams: SecuredCluster) -> None:
-    for options, priority in ("WITH (priority = 'critical')", "critical"), ("", "critical"), ("WITH (priority = 'normal')", "normal"):
+    for options, priority in (
+        ("WITH (priority = 'critical')", "critical"),
+        ("", "critical"),
+        ("WITH (priority = 'normal')", "normal"),
+    ):
         teams.sql(f"CREATE OR REPLACE MATERIALIZED VIEW urgent {options} AS SELECT count(*) FROM s")
         teams.await_rows("SELECT priority FROM skewproof.views WHERE view = 'urgent'", [(priority,)])

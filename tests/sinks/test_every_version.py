@@ -141,7 +141,9 @@ def test_versions_from_before_and_after_a_shared_view_was_narrowed_are_delivered
         flashes.await_in(webhook)
 
 
-def test_a_restored_sink_waits_then_delivers_its_backlog_and_starts_anew_under_another_id(tmp_path: Path, webhook: Webhook) -> None:
+def test_a_restored_sink_waits_then_delivers_its_backlog_and_starts_anew_under_another_id(
+    tmp_path: Path, webhook: Webhook
+) -> None:
     def run(*words: object) -> None:
         subprocess.run([BINARY, *map(str, words)], check=True, timeout=PATIENCE)
 

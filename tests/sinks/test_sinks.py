@@ -57,6 +57,8 @@ def test_past_the_backlog_the_receiver_is_told_and_gets_the_net_change(tmp_path:
         cluster.sql("INSERT INTO t SELECT k, 0, repeat('x', 100000) FROM generate_series(1, 5) AS keys (k)")
         webhook.status = 500
         cluster.sql(f"CREATE SINK copy FROM t {webhook.options}")
+        # Otherwise the first update could be part of the sink's first version.
+        cluster.await_rows("SELECT backlog FROM skewproof.sinks", [(5,)])
         for n in range(1, 46):
             patiently(lambda: cluster.sql("UPDATE t SET n = n + 1"))
             if n < 15:  # Otherwise they could come faster than they are saved, which is a gap too.

@@ -71,6 +71,8 @@ def test_inner_views_get_their_views_second_copies_and_priority(cluster):
     eventually(lambda: dict(read(cluster, cells)) == dict.fromkeys(names, 6))
 
     write(cluster, f"CREATE OR REPLACE MATERIALIZED VIEW joined AS {JOINED}")
+    assert read(cluster, priorities) == [("critical",)]
+    write(cluster, f"CREATE OR REPLACE MATERIALIZED VIEW joined WITH (priority = 'normal', replicas = 1) AS {JOINED}")
     assert read(cluster, priorities) == [("normal",)]
     assert read(cluster, "SELECT * FROM joined ORDER BY id") == ROWS
 
