@@ -537,6 +537,7 @@ These twelve explain most of the design. Read them in this order.
 ### Fixed: tests and documents
 
 - [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
+- [Records were lost or changed on their way in](bug-changed-on-the-way-in.md)
 - [Four pages left out what a user must know](bug-false-instructions.md)
 - [The log's Kafka tests failed now and then, and two kinds could pass without their fault](bug-kafka-test-races.md)
 - [A test went on before its node had stopped](bug-late-pause.md)

@@ -6,8 +6,10 @@ import decimal
 import json
 import math
 import uuid
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
+
+from skewproof.gateways import log
 
 BODY_BYTES = 2 << 20
 # A zero that no encoder writes. It stands for NaN or an infinity in a trial.
@@ -68,20 +70,36 @@ class Taken:
         is_whole = isinstance(source, Mapping | Sequence) or hasattr(source, "iloc") or hasattr(source, "__arrow_c_stream__")
         self._items: list[Any] | None = None if is_whole and not self._is_reader else []
         self._rest = iter(() if self._items is None else source)
-        self.is_intact = True
-        """False while the source runs. An interrupt there may have cost a record."""
+        self._is_inside_source = False
+        self._unqueued: Iterator[Batch] | None = None
+
+    def unqueued(self) -> Iterator[Batch]:
+        """Gives each batch once, however often this is called or interrupted."""
+        if self._unqueued is None:
+            self.take_all()
+            self._unqueued = iter(self.batches())
+        return self._unqueued
 
     def take_all(self) -> None:
-        """After an interrupt, it goes on with whatever the source still gives."""
-        if self._items is not None:
-            self.is_intact = False
-            for item in self._rest:
-                self._items.append(item)
-                self.is_intact = True
-                # A source may fill one dictionary again and again.
-                self._items[-1] = item if self._is_reader else Encoded(line(item))
-                self.is_intact = False
-            self.is_intact = True
+        """After an interrupt it goes on, unless that came inside the source, which may since have ended or skipped a record."""
+        if self._items is None:
+            return
+        if self._is_inside_source:
+            log.warning("send was interrupted inside its source, so only the first %d of its items are pending", len(self._items))
+            return
+        self._encode_last(self._items)
+        self._is_inside_source = True
+        for item in self._rest:
+            self._is_inside_source = False
+            self._items.append(item)
+            self._encode_last(self._items)
+            self._is_inside_source = True
+        self._is_inside_source = False
+
+    def _encode_last(self, items: list[Any]) -> None:
+        """A source may fill one dictionary again and again."""
+        if items and not self._is_reader and not isinstance(items[-1], Encoded):
+            items[-1] = Encoded(line(items[-1]))
 
     def batches(self) -> list[Batch]:
         if self._is_reader:
@@ -125,9 +143,10 @@ def from_pandas(frame: Any) -> Any:
     named = [name for name in frame.index.names if name is not None and name not in frame.columns]
     frame = frame.reset_index(named) if named else frame.copy(deep=False)
     for name, column in list(frame.items()):
-        if getattr(column.dtype, "categories", column).dtype.name.startswith("period"):
+        values = getattr(column.dtype, "categories", column)
+        if values.dtype.name.startswith("period"):
             raise TypeError(f"column {name} holds periods; convert them with to_timestamp()")
-        kinds = set(map(type, column.dropna())) if column.dtype == object else set()
+        kinds = set(map(type, values.dropna())) if values.dtype == object else set()
         if any(issubclass(kind, Mapping | list | tuple) or kind.__name__ == "ndarray" for kind in kinds):
             if not has_one_shape(column):
                 frame[name] = column.map(lambda it: document(without_pandas(it, is_short=True)), na_action="ignore")
@@ -141,9 +160,18 @@ def has_one_shape(column: Any) -> bool:
     import pyarrow
 
     try:
-        return bool(pyarrow.array(column).to_pylist() == [without_pandas(it, is_short=False) for it in column])
+        return is_same(pyarrow.array(column).to_pylist(), [without_pandas(it, is_short=False) for it in column])
     except (pyarrow.ArrowException, TypeError, OverflowError):
         return False
+
+
+def is_same(one: Any, other: Any) -> bool:
+    """As `==`, but a boolean equals no number."""
+    if isinstance(one, dict) and isinstance(other, dict):
+        return one.keys() == other.keys() and all(is_same(it, other[key]) for key, it in one.items())
+    if isinstance(one, list) and isinstance(other, list):
+        return len(one) == len(other) and all(map(is_same, one, other))
+    return isinstance(one, bool) == isinstance(other, bool) and bool(one == other)
 
 
 def without_pandas(value: Any, is_short: bool) -> Any:
@@ -168,13 +196,14 @@ def line(record: object) -> bytes:
     if not isinstance(record, Mapping):
         raise TypeError(f"expected a dictionary as a record, found a {type(record).__name__}")
     try:
-        return ENCODER.encode(record).encode()
+        # A large float has an exponent, and may need more than its shortest digits.
+        if "e+1" not in (text := ENCODER.encode(record)):
+            return text.encode()
     except ValueError:
-        # Outside a document, quoted digits fill a column of numbers or of text.
-        record = {key: str(it) if isinstance(it, decimal.Decimal) else it for key, it in record.items()}
-        quoted = QuotedLine(document(record).encode())
-        quoted.trial = document(record, STAND_IN).encode()
-        return bytes(quoted) if quoted.trial == quoted else quoted
+        pass
+    quoted = QuotedLine(document(record).encode())
+    quoted.trial = document(record, STAND_IN).encode()
+    return bytes(quoted) if quoted.trial == quoted else quoted
 
 
 def document(value: Any, stand_in: str | None = None) -> str:
@@ -191,6 +220,9 @@ def document(value: Any, stand_in: str | None = None) -> str:
         return str(value) if value.is_finite() else f'"{value}"'
     if isinstance(value, float) and not math.isfinite(value):
         return stand_in or ENCODER.encode(json.dumps(value))
+    if isinstance(value, float) and 1e16 <= abs(value) <= 2**63:
+        # Its shortest digits would be another BIGINT.
+        return str(int(value))
     return ENCODER.encode(value)
 
 

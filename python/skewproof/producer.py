@@ -14,7 +14,7 @@ import weakref
 from urllib.parse import quote, urlencode
 
 from skewproof.bodies import STAND_IN, Batch, Records, Taken
-from skewproof.gateways import Gateways, Rejected, log
+from skewproof.gateways import Gateways, Rejected
 
 
 @dataclasses.dataclass(frozen=True)
@@ -34,6 +34,10 @@ class Producer:
         self._gateways, self._path = gateways, f"/v1/streams/{quote(stream, safe='')}/records?"
         self._options = ({"wait": "counted"} if name else {}) | ({"unknown": "ignore"} if ignore_unknown else {})
         self._pending: collections.deque[Batch] = collections.deque()
+        # What interrupted calls were given. It comes after the pending batches.
+        self._interrupted: collections.deque[Taken | Records] = collections.deque()
+        self.interrupted_calls = 0
+        """How many interrupted calls of `send` have kept their records. An interrupt can also come just before a call."""
         # No number from here on has been in an attempt that may have been saved.
         self._unused_from = sequence
         self._turn = threading.RLock()
@@ -42,6 +46,9 @@ class Producer:
     @property
     def pending(self) -> int:
         """How many records a failed call has left for the next."""
+        if self._interrupted:
+            with self._turn:
+                self._queue_interrupted()
         return sum(map(len, self._pending))
 
     def send(self, records: Records, *, visible: bool = False) -> Saved:
@@ -49,30 +56,29 @@ class Producer:
 
         After `Rejected`, those before `sequence` are saved, and the others are dropped unless they are `pending`.
         After `Unavailable` or an interrupt they are pending, and `flush` or the next `send` goes on with them.
-        If their source fails or is interrupted, or one cannot be encoded, none is saved or pending.
+        If their source is interrupted, those that it has given are pending.
+        If it fails, or a record cannot be encoded, none is saved or pending.
         """
-        is_queued, taken = False, Taken(records)
+        given: Taken | Records = records
         try:
-            taken.take_all()
-            new = taken.batches()
+            given = taken = Taken(records)
+            new = taken.unqueued()
             with self._turn:
-                self._pending += new
-                is_queued = True
+                self._queue_interrupted()
+                self._pending.extend(new)
                 return self._flush(visible)
-        except BaseException as error:
-            if is_queued or isinstance(error, Exception):
-                raise
-            if not taken.is_intact:
-                log.warning("send was interrupted inside its source, so none of those records is saved or pending")
-                raise
-            taken.take_all()
-            with self._turn:
-                self._pending += taken.batches()
+        except Exception:
+            raise
+        except BaseException:
+            # Any work here could be interrupted in its turn.
+            self.interrupted_calls += 1
+            self._interrupted.append(given)
             raise
 
     def flush(self, *, visible: bool = False) -> Saved:
         """Sends the records that are pending."""
         with self._turn:
+            self._queue_interrupted()
             return self._flush(visible)
 
     def close(self) -> None:
@@ -87,6 +93,19 @@ class Producer:
         if not self._is_named:
             self.name, self.sequence, self._unused_from = new_name(), 0, 0
             self._pending.clear()
+            self._interrupted.clear()
+
+    def _queue_interrupted(self) -> None:
+        """Every step may be repeated, so this can be interrupted anywhere."""
+        while self._interrupted:
+            given = self._interrupted[0]
+            try:
+                self._interrupted[0] = taken = given if isinstance(given, Taken) else Taken(given)
+                self._pending.extend(taken.unqueued())
+            except Exception:
+                del self._interrupted[0]
+                raise
+            del self._interrupted[0]
 
     def _flush(self, visible: bool) -> Saved:
         first, duplicates = self.sequence, 0

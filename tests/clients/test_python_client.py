@@ -232,7 +232,7 @@ def test_nested_values_of_one_shape_stay_nested_and_missing_ones_are_null() -> N
         sent(AT, 1_700_000_000)
 
 
-def test_an_interrupt_inside_the_source_leaves_nothing_pending(caplog) -> None:
+def test_an_interrupt_inside_the_source_leaves_what_it_gave_pending(caplog) -> None:
     def read(n):
         if n == 1:
             raise KeyboardInterrupt
@@ -241,4 +241,27 @@ def test_an_interrupt_inside_the_source_leaves_nothing_pending(caplog) -> None:
     producer = skewproof.Client("http://unused").producer("s")
     with pytest.raises(KeyboardInterrupt):
         producer.send(map(read, range(3)))
-    assert producer.pending == 0 and "inside its source" in caplog.text
+    assert producer.pending == 1 and "inside its source" in caplog.text
+
+
+def test_records_outlast_a_second_interrupt() -> None:
+    interrupts = [KeyboardInterrupt(), KeyboardInterrupt()]
+
+    class Source:
+        def __iter__(self):
+            if interrupts:
+                raise interrupts.pop()
+            return iter([{"n": 1}, {"n": 2}])
+
+    producer = skewproof.Client("http://unused").producer("s")
+    for call in (lambda: producer.send(Source()), producer.flush):
+        with pytest.raises(KeyboardInterrupt):
+            call()
+    assert (producer.interrupted_calls, producer.pending) == (1, 2)
+
+
+def test_no_value_is_encoded_as_another() -> None:
+    assert batches([{"v": Decimal("1.5")}, {"v": 2.0**60}])[0].rows == [b'{"v":1.5}', b'{"v":%d}' % 2**60]
+    assert batches(pd.DataFrame({"v": [{"a": 1.5}, {"a": True}]}))[0].rows["v"].to_pylist() == ['{"a":1.5}', '{"a":true}']
+    with pytest.raises(TypeError, match="mixes dates"):
+        batches(pd.DataFrame({"v": pd.Series([AT.date(), AT], dtype="category")}))

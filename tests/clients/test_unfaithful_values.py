@@ -5,6 +5,7 @@ import math
 from pathlib import Path
 
 import duckdb
+import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -26,6 +27,8 @@ def test_a_decimal_beyond_its_own_precision_is_read_as_a_time(cluster: Cluster) 
     "name, values",
     [
         ("variants", pa.array([{"metadata": b"\1\0\0", "value": b"\4"}])),
+        ("raw_bytes", pa.array([{"id": b"\1"}])),
+        ("periods", pa.array(pd.period_range("2027", periods=1, freq="Y"))),
         ("endless", pa.array([[2**31 - 1]], pa.list_(pa.date32()))),
     ],
 )
@@ -73,3 +76,9 @@ def test_an_interval_in_parquet_does_not_lose_its_months(cluster: Cluster, tmp_p
     duckdb.sql(f"COPY (SELECT {{'term': INTERVAL '11 months 2 days'}} AS v) TO '{tmp_path}/it.parquet'")
     status, answer = cluster.post("terms", "p", 0, (tmp_path / "it.parquet").read_bytes(), "application/vnd.apache.parquet")
     assert status == 400 and "an interval" in answer["error"]
+
+
+def test_a_dump_is_not_taken_for_other_texts(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM dumped (a INT, b TEXT)")
+    status, answer = cluster.post("dumped", "p", 0, b"a\tb\n1\t\\N\n", "text/tab-separated-values")
+    assert status == 400 and "COPY" in answer["error"]

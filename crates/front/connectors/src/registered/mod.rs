@@ -6,6 +6,7 @@
 
 mod avro;
 mod avro_schema;
+mod contexts;
 mod json;
 mod known_files;
 mod protobuf;
@@ -39,12 +40,20 @@ enum Schema {
     Missing(Instant),
 }
 
+/// Each context of a registry has its own numbers, and a topic's keys and values may be in different ones.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Part {
+    Key,
+    Value,
+}
+
 pub struct Transcoder {
+    topic: String,
     registry: Registry,
     runtime: Handle,
-    schemas: BTreeMap<u32, Schema>,
+    schemas: BTreeMap<(Part, u32), Schema>,
     /// The schema that the registry has last failed to give.
-    awaited: Option<u32>,
+    awaited: Option<(Part, u32)>,
     waited: Option<Instant>,
 }
 
@@ -57,6 +66,7 @@ impl Transcoder {
         Ok(Self {
             registry: Registry::new(topic.registry.as_deref(), settings)?,
             runtime,
+            topic: topic.name.clone(),
             schemas: BTreeMap::new(),
             awaited: None,
             waited: None,
@@ -66,11 +76,16 @@ impl Transcoder {
     /// Forgets its schemas, and fails if the registry still does.
     pub fn restart(&mut self) -> Result<()> {
         self.schemas.clear();
-        self.awaited.map_or(Ok(()), |id| self.fetch(id))
+        self.awaited
+            .map_or(Ok(()), |(part, id)| self.fetch(part, id))
     }
 
     /// A value's JSON, or why it has none.
     pub fn value(&mut self, bytes: &[u8]) -> Result<Result<Vec<u8>, String>> {
+        self.read(Part::Value, bytes)
+    }
+
+    fn read(&mut self, part: Part, bytes: &[u8]) -> Result<Result<Vec<u8>, String>> {
         let [0, a @ ..0x80, b, c, d, datum @ ..] = bytes else {
             return Ok(Err(
                 "expected a zero and a schema's number first, as a registry's serializer writes"
@@ -80,11 +95,11 @@ impl Transcoder {
         let id = u32::from_be_bytes([*a, *b, *c, *d]);
         let is_old =
             |it: &Schema| matches!(it, Schema::Missing(at) if at.elapsed() > NEW_SCHEMA_WAIT);
-        if self.schemas.get(&id).is_none_or(is_old) {
-            self.fetch(id)?;
+        if self.schemas.get(&(part, id)).is_none_or(is_old) {
+            self.fetch(part, id)?;
         }
         let mut json = Vec::with_capacity(128 + 2 * datum.len());
-        let written = match &self.schemas[&id] {
+        let written = match &self.schemas[&(part, id)] {
             Schema::Avro(schema) => avro::write(schema, datum, &mut json).map_err(String::from),
             Schema::Protobuf(schema) => schema.write(datum, &mut json),
             Schema::Unusable(why) => Err(why.clone()),
@@ -98,24 +113,30 @@ impl Transcoder {
     /// A key's JSON, unless another serializer wrote it.
     pub fn key(&mut self, bytes: &[u8]) -> Result<Option<Vec<u8>>> {
         let wrap = |json: Vec<u8>| [KEY_ENVELOPE, &json[..], b"}"].concat();
-        Ok(self.value(bytes)?.ok().map(wrap))
+        Ok(self.read(Part::Key, bytes)?.ok().map(wrap))
     }
 
-    fn fetch(&mut self, id: u32) -> Result<()> {
-        self.awaited = Some(id);
-        let mut sources = self.runtime.block_on(self.registry.sources(id))?;
+    fn fetch(&mut self, part: Part, id: u32) -> Result<()> {
+        self.awaited = Some((part, id));
+        let subject = match part {
+            Part::Key => format!("{}-key", self.topic),
+            Part::Value => format!("{}-value", self.topic),
+        };
+        let mut sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
         // No schema has the number 0, with which a binary key starts.
         if id != 0 && sources.is_none() && self.waited.is_none_or(|it| it.elapsed() > BETWEEN_WAITS)
         {
             std::thread::sleep(NEW_SCHEMA_WAIT);
-            sources = self.runtime.block_on(self.registry.sources(id))?;
+            sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
             self.waited = sources.is_none().then(Instant::now);
         }
         if self.schemas.len() >= MOST_SCHEMAS {
             self.schemas.clear();
         }
-        self.schemas
-            .insert(id, sources.map_or(Schema::Missing(Instant::now()), compile));
+        self.schemas.insert(
+            (part, id),
+            sources.map_or(Schema::Missing(Instant::now()), compile),
+        );
         self.awaited = None;
         Ok(())
     }

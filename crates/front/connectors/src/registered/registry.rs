@@ -11,6 +11,8 @@ use reqwest::header::AUTHORIZATION;
 use reqwest::{Certificate, Client, StatusCode, Url};
 use serde::Deserialize;
 
+use super::contexts;
+
 const TIMEOUT: Duration = Duration::from_secs(5);
 const MAX_ANSWER_BYTES: usize = 4 << 20;
 const MAX_REFERENCES: usize = 256;
@@ -26,6 +28,7 @@ pub struct RegistrySettings {
 }
 
 /// A schema's text, and those that it refers to, by name.
+#[derive(PartialEq)]
 pub struct Sources {
     pub kind: String,
     pub text: String,
@@ -44,6 +47,7 @@ struct Registered {
     #[serde(rename = "schemaType")]
     kind: Option<String>,
     schema: String,
+    subject: Option<String>,
     references: Option<Vec<Reference>>,
 }
 
@@ -115,9 +119,9 @@ impl Registry {
         })
     }
 
-    /// `None` if the registry says that it has no such schema.
-    pub async fn sources(&self, id: u32) -> Result<Option<Sources>> {
-        let found = self.with_references(id).await;
+    /// `None` if the registry says that it has no such schema. `subject` is the one named after the topic.
+    pub async fn sources(&self, id: u32, subject: &str) -> Result<Option<Sources>> {
+        let found = self.in_its_context(&id.to_string(), subject).await;
         found.map_err(|error| {
             anyhow!(
                 "the schema registry {} does not give schema {id}: {}",
@@ -127,10 +131,47 @@ impl Registry {
         })
     }
 
-    async fn with_references(&self, id: u32) -> Result<Option<Sources>> {
-        let Some(main) = self.get(&["schemas", "ids", &id.to_string()]).await? else {
+    async fn in_its_context(&self, id: &str, own: &str) -> Result<Option<Sources>> {
+        if self.url.path().contains("/contexts/") {
+            return self.with_references(id, None).await;
+        }
+        let (all, mut found) = (self.list(&["contexts"], &[]).await?, Vec::new());
+        for context in all.iter().filter(|_| all.iter().any(|it| it != ".")) {
+            let query = [("subject", &*format!(":{context}:")), ("deleted", "true")];
+            let subjects = self
+                .list(&["schemas", "ids", id, "subjects"], &query)
+                .await?;
+            if let Some(subject) = subjects.iter().find(|it| contexts::may_serve(it, own)) {
+                found.push((
+                    subject.clone(),
+                    self.with_references(id, Some(subject)).await?,
+                ));
+            }
+        }
+        found.dedup_by(|a, b| a.1 == b.1);
+        if let [(one, _), (other, _), ..] = &found[..] {
+            bail!(
+                "it may be that of the subject {one} or of {other}; end the registry's URL with \
+                 /contexts/:.NAME:, or with /contexts/:.: for the default context"
+            );
+        }
+        match found.pop() {
+            Some((_, sources)) => Ok(sources),
+            None => self.with_references(id, Some(own)).await,
+        }
+    }
+
+    async fn with_references(&self, id: &str, subject: Option<&str>) -> Result<Option<Sources>> {
+        let query = subject.map(|it| ("subject", it));
+        let Some(main) = self.get(&["schemas", "ids", id], query.as_slice()).await? else {
             return Ok(None);
         };
+        let named = [subject, subject.and(main.subject.as_deref())];
+        let named = named.map(|it| contexts::split(it.unwrap_or_default()).0);
+        let context = named
+            .into_iter()
+            .find(|it| !it.is_empty())
+            .unwrap_or_default();
         let (mut wanted, mut references) = (main.references.unwrap_or_default(), Vec::new());
         wanted.reverse();
         while let Some(Reference {
@@ -144,9 +185,9 @@ impl Registry {
                 "it has too many references"
             );
             if references.iter().all(|(known, _)| *known != name) {
-                let found = self
-                    .get(&["subjects", &subject, "versions", &version.to_string()])
-                    .await?;
+                let subject = contexts::qualified(context, &subject);
+                let path = ["subjects", &subject, "versions", &version.to_string()];
+                let found = self.get(&path, &[("deleted", "true")]).await?;
                 let found = found.with_context(|| format!("it lacks the subject {subject}"))?;
                 wanted.extend(found.references.unwrap_or_default().into_iter().rev());
                 references.push((name, found.schema));
@@ -159,14 +200,32 @@ impl Registry {
         }))
     }
 
-    async fn get(&self, path: &[&str]) -> Result<Option<Registered>> {
+    /// Nothing if the registry has no such list, or keeps it from this login.
+    async fn list(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Vec<String>> {
+        match self.ask(path, query).await? {
+            (StatusCode::OK, body) => Ok(serde_json::from_slice(&body)?),
+            (
+                StatusCode::NOT_FOUND
+                | StatusCode::UNAUTHORIZED
+                | StatusCode::FORBIDDEN
+                | StatusCode::METHOD_NOT_ALLOWED
+                | StatusCode::NOT_IMPLEMENTED,
+                _,
+            ) => Ok(Vec::new()),
+            (status, _) => bail!("it answers {status}"),
+        }
+    }
+
+    async fn ask(&self, path: &[&str], query: &[(&str, &str)]) -> Result<(StatusCode, Vec<u8>)> {
         let mut url = self.url.clone();
         (url.path_segments_mut()
             .ok()
             .context("its URL has no path")?)
         .pop_if_empty()
         .extend(path);
-        url.set_query((path[0] == "subjects").then_some("deleted=true"));
+        if !query.is_empty() {
+            url.query_pairs_mut().extend_pairs(query);
+        }
         let mut request = self.client.get(url);
         if let Some(authorization) = &self.authorization {
             request = request.header(AUTHORIZATION, authorization);
@@ -176,9 +235,14 @@ impl Registry {
             body.extend_from_slice(&chunk);
             ensure!(body.len() <= MAX_ANSWER_BYTES, "its answer is too large");
         }
+        Ok((response.status(), body))
+    }
+
+    async fn get(&self, path: &[&str], query: &[(&str, &str)]) -> Result<Option<Registered>> {
+        let (status, body) = self.ask(path, query).await?;
         let code =
             || serde_json::from_slice::<serde_json::Value>(&body).ok()?["error_code"].as_u64();
-        match response.status() {
+        match status {
             StatusCode::OK => Ok(Some(serde_json::from_slice(&body)?)),
             StatusCode::NOT_FOUND if code() == Some(NO_SUCH_SCHEMA) => Ok(None),
             status => bail!("it answers {status}"),

@@ -40,6 +40,11 @@ pub fn convert(array: ArrayRef, column: &Column, stream: &Stream) -> Result<Arra
             let texts = Vec::from_iter(digits.iter().map(|it| it.map(written)));
             return parse_column(stream, column, texts.iter().map(Option::as_deref));
         }
+        // The shortest digits of a float32 may be a minute away from its value.
+        let array = match found {
+            DataType::Float32 => cast(&array, &DataType::Float64).map_err(Rejection::invalid)?,
+            _ => array,
+        };
         let texts = cast(&array, &DataType::Utf8).map_err(Rejection::invalid)?;
         return parse_column(stream, column, texts.as_string::<i32>().iter());
     }

@@ -15,6 +15,9 @@ use crate::Rejection;
 const EMPTY_ROW: &str = "it has only separators, so it may be a blank line or a record of NULLs; add \
     empty_rows=skip or empty_rows=keep";
 
+const ESCAPE_OR_TEXT: &str = "its backslash may be text, or an escape in a database's dump; load a \
+    dump with COPY, or else put the field in quotes, or send it as CSV with delimiter=%09";
+
 /// One name of the header, and the columns that it fills.
 struct Heading<'a> {
     name: String,
@@ -23,9 +26,11 @@ struct Heading<'a> {
     is_spaced: bool,
 }
 
+/// `may_be_dump` is for TSV, a name that PostgreSQL's and MySQL's dumps go by too.
 pub fn decode(
     target: Target,
     delimiter: u8,
+    may_be_dump: bool,
     empty_rows: Option<EmptyRows>,
     mut rest: &[u8],
 ) -> Result<Vec<ArrayRef>, Rejection> {
@@ -53,8 +58,15 @@ pub fn decode(
             skip_blank_lines(&mut rest, delimiter);
             continue;
         }
-        take_row(&mut rest, target, delimiter, &header, &mut table)
-            .map_err(|error| error.at_row_if_invalid(table.rows()))?;
+        take_row(
+            &mut rest,
+            target,
+            delimiter,
+            may_be_dump,
+            &header,
+            &mut table,
+        )
+        .map_err(|error| error.at_row_if_invalid(table.rows()))?;
         table.end_row()?;
     }
 }
@@ -140,6 +152,7 @@ fn take_row(
     rest: &mut &[u8],
     target: Target,
     delimiter: u8,
+    may_be_dump: bool,
     header: &[Heading],
     table: &mut BatchBuilder,
 ) -> Result<(), Rejection> {
@@ -160,6 +173,9 @@ fn take_row(
         }
         if *is_spaced {
             take_space(rest);
+        }
+        if may_be_dump && !columns.is_empty() && has_escape(rest, delimiter) {
+            return Err(Rejection::invalid(ESCAPE_OR_TEXT).in_column(name));
         }
         let field = take_field(rest, delimiter).map_err(|error| error.in_column(name))?;
         // A separator at the end of every line makes a column with no name and no values.
@@ -182,6 +198,23 @@ fn take_row(
             "quote a field that holds the separator or, if rows end with one, end the header with one too",
         )),
     }
+}
+
+/// Whether the next field is one that a dump could have, and would then mean something else.
+fn has_escape(rest: &[u8], delimiter: u8) -> bool {
+    let is_inside = |it: &&u8| **it != delimiter && !matches!(it, b'\r' | b'\n');
+    let field = &rest[..rest.iter().take_while(is_inside).count()];
+    if field.starts_with(b"\"") || !field.contains(&b'\\') {
+        return false;
+    }
+    let mut bytes = field.iter();
+    while bytes.any(|it| *it == b'\\') {
+        // MySQL writes a backslash before a real tab or line break.
+        if bytes.next().is_some_and(|it| !b"\\0bfnrtv".contains(it)) {
+            return field == b"\\N";
+        }
+    }
+    true
 }
 
 fn take_space(rest: &mut &[u8]) -> bool {

@@ -8,6 +8,7 @@ mod convert;
 mod csv;
 mod documents;
 mod exact;
+mod extensions;
 mod format;
 mod ipc;
 mod json;
@@ -121,6 +122,7 @@ impl Decoder {
             csv::decode(
                 target,
                 reading.delimiter.unwrap_or(usual),
+                reading.format == Format::Tsv,
                 reading.empty_rows,
                 format::text(body)?,
             )

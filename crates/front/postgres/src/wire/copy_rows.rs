@@ -78,7 +78,10 @@ impl RowReader {
             let line = (line.strip_suffix(b"\r").filter(|it| !is_escaped(it))).unwrap_or(line);
             if line == b"\\." {
                 self.has_ended = true;
-            } else if !std::mem::take(&mut self.awaits_header) {
+            } else if std::mem::take(&mut self.awaits_header) {
+                // psql cuts each line at a zero byte, so a file in UTF-16 may be all header.
+                super::frontend::utf8(line)?;
+            } else {
                 return Ok(Some(match self.format.csv {
                     true => csv_fields(line, &self.format),
                     false => text_fields(line, &self.format),

@@ -13,18 +13,18 @@ use arrow::json::writer::{Encoder, EncoderFactory, EncoderOptions, NullableEncod
 use arrow::util::display::{ArrayFormatter, FormatOptions};
 use serde::de::IgnoredAny;
 use skewproof_columnar::is_json;
-use skewproof_query::{Column, Type};
+use skewproof_query::{Column, Type, Value};
 
 use crate::Rejection;
-use crate::decode::Target;
 use crate::decode::names::{Name, Names};
+use crate::decode::{Target, extensions};
 
 pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejection> {
     let mut columns = Vec::new();
     for (field, array) in batch.schema().fields().iter().zip(batch.columns()) {
         match target.names.find(field.name(), 0) {
             None => target.pass_over(field.name())?,
-            Some((_, name)) => pick(name, array.clone(), &mut columns)
+            Some((_, name)) => pick(name, field, array.clone(), &mut columns)
                 .map_err(|error| Rejection::invalid(error).in_column(field.name()))?,
         }
     }
@@ -43,6 +43,7 @@ pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejec
 /// Adds the arrays of the columns that a field fills, or that are inside it.
 fn pick(
     name: &Name,
+    field: &Field,
     mut array: ArrayRef,
     columns: &mut Vec<(usize, ArrayRef)>,
 ) -> Result<(), ArrowError> {
@@ -50,6 +51,9 @@ fn pick(
         array = cast(&array, values)?;
     }
     refuse_variant(array.data_type())?;
+    if !name.columns.is_empty() {
+        refuse_extensions(field)?;
+    }
     columns.extend(name.columns.iter().map(|at| (*at, array.clone())));
     if name.inner.all().is_empty() {
         return Ok(());
@@ -62,18 +66,43 @@ fn pick(
                 } else {
                     inner.clone()
                 };
-                pick(name, inner, columns)?;
+                pick(name, field, inner, columns)?;
             }
         }
     } else if let Some(map) = array.as_map_opt() {
         for (name, entries) in name.inner.all().iter().zip(entries_of(map, &name.inner)?) {
-            pick(name, take(map.values(), &entries, None)?, columns)?;
+            pick(
+                name,
+                &map.entries().fields()[1],
+                take(map.values(), &entries, None)?,
+                columns,
+            )?;
         }
     } else if name.columns.is_empty() && !array.data_type().is_null() {
         let why = format!("expected a struct or a map, found {}", array.data_type());
         return Err(ArrowError::SchemaError(why));
     }
     Ok(())
+}
+
+fn refuse_extensions(field: &Field) -> Result<(), ArrowError> {
+    refuse_variant(field.data_type())?;
+    extensions::check(field.extension_type_name()).map_err(ArrowError::SchemaError)?;
+    (inner_fields(field.data_type()).iter()).try_for_each(|it| refuse_extensions(it))
+}
+
+fn inner_fields(ty: &DataType) -> &[FieldRef] {
+    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
+    match ty {
+        Struct(fields) => fields,
+        List(it)
+        | LargeList(it)
+        | ListView(it)
+        | LargeListView(it)
+        | FixedSizeList(it, _)
+        | Map(it, _) => std::slice::from_ref(it),
+        _ => &[],
+    }
 }
 
 /// Parquet's VARIANT is read as a struct of its layout, which is not the document that it holds.
@@ -129,10 +158,8 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
         }
         (_, Type::Jsonb) => documents(&array).map_err(|error| error.to_string()),
         (DataType::FixedSizeBinary(16), Type::Uuid) => {
-            let text =
-                |it: &[u8]| Some(format!("{:032x}", u128::from_be_bytes(it.try_into().ok()?)));
             let ids = array.as_fixed_size_binary().iter();
-            Ok(Arc::new(StringArray::from_iter(ids.map(|it| text(it?)))))
+            Ok(Arc::new(StringArray::from_iter(ids.map(|it| hex(it?)))))
         }
         (found, _) if found.is_nested() => {
             Err("nested values; make it JSONB, or name one of them in the option fields".into())
@@ -141,11 +168,24 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
     }
 }
 
+fn hex(uuid: &[u8]) -> Option<String> {
+    Some(format!(
+        "{:032x}",
+        u128::from_be_bytes(uuid.try_into().ok()?)
+    ))
+}
+
 fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     let field = Arc::new(Field::new("", array.data_type().clone(), true));
+    let every_value = EveryValue {
+        json: within(&array.to_data(), |it| is_json(it)),
+        uuids: within(&array.to_data(), |it| {
+            it.extension_type_name() == Some(extensions::UUID)
+        }),
+    };
     let options = EncoderOptions::default()
         .with_explicit_nulls(true)
-        .with_encoder_factory(Arc::new(EveryValue(json_within(&array.to_data()))));
+        .with_encoder_factory(Arc::new(every_value));
     let mut encoder = make_encoder(&field, array, &options)?;
     let (mut documents, mut json) = (StringBuilder::new(), Vec::new());
     for row in 0..array.len() {
@@ -160,24 +200,13 @@ fn documents(array: &ArrayRef) -> Result<ArrayRef, ArrowError> {
     Ok(Arc::new(documents.finish()))
 }
 
-/// The nested arrays whose texts are JSON. Arrow does not show an encoder the fields of lists and maps.
-fn json_within(data: &ArrayData) -> Vec<ArrayData> {
-    use DataType::{FixedSizeList, LargeList, LargeListView, List, ListView, Map, Struct};
-    let fields = match data.data_type() {
-        Struct(fields) => &fields[..],
-        List(it)
-        | LargeList(it)
-        | ListView(it)
-        | LargeListView(it)
-        | FixedSizeList(it, _)
-        | Map(it, _) => std::slice::from_ref(it),
-        _ => &[],
-    };
-    let within = |(field, inner): (&FieldRef, &ArrayData)| match is_json(field) {
+/// The nested arrays of some fields. Arrow does not show an encoder the fields of lists and maps.
+fn within(data: &ArrayData, is_wanted: fn(&FieldRef) -> bool) -> Vec<ArrayData> {
+    let within = |(field, inner): (&FieldRef, &ArrayData)| match is_wanted(field) {
         true => vec![inner.clone()],
-        false => json_within(inner),
+        false => within(inner, is_wanted),
     };
-    fields
+    inner_fields(data.data_type())
         .iter()
         .zip(data.child_data())
         .flat_map(within)
@@ -185,9 +214,12 @@ fn json_within(data: &ArrayData) -> Vec<ArrayData> {
 }
 
 /// Writes NaN and the infinities as strings, as PostgreSQL does. Arrow would write null. It would also
-/// write a NULL among a dictionary's values as an empty text, and the JSON in these arrays as strings.
+/// write a NULL among a dictionary's values as an empty text, JSON as strings, and UUIDs without dashes.
 #[derive(Debug)]
-struct EveryValue(Vec<ArrayData>);
+struct EveryValue {
+    json: Vec<ArrayData>,
+    uuids: Vec<ArrayData>,
+}
 
 struct Written(StringArray);
 
@@ -201,12 +233,28 @@ impl EncoderFactory for EveryValue {
         refuse_variant(array.data_type())?;
         let texts = match array.data_type() {
             // A text that is not one whole value makes its row's document invalid.
-            _ if self.0.iter().any(|it| it.ptr_eq(&array.to_data())) => {
+            _ if self.json.iter().any(|it| it.ptr_eq(&array.to_data())) => {
                 let whole =
                     |it| serde_json::from_str::<IgnoredAny>(it).map_or("<not JSON>", |_| it);
                 let texts = cast(array, &DataType::Utf8)?;
                 let texts = texts.as_string::<i32>().iter().map(|it| it.map(whole));
                 Arc::new(StringArray::from_iter(texts))
+            }
+            DataType::FixedSizeBinary(16)
+                if self.uuids.iter().any(|it| it.ptr_eq(&array.to_data())) =>
+            {
+                let quoted =
+                    |it| Some(format!("\"{}\"", Value::parse(&hex(it)?, Type::Uuid).ok()?));
+                let ids = array.as_fixed_size_binary().iter();
+                Arc::new(StringArray::from_iter(ids.map(|it| quoted(it?))))
+            }
+            DataType::Binary
+            | DataType::LargeBinary
+            | DataType::BinaryView
+            | DataType::FixedSizeBinary(_) => {
+                return Err(ArrowError::SchemaError(
+                    "bytes; send them as a string".into(),
+                ));
             }
             // Parquet's reader has dropped its months.
             DataType::Interval(_) => {

@@ -163,12 +163,14 @@ impl Header {
                 .iter()
                 .map(|field| field.name().unwrap_or_default()),
         )?;
-        let field = |(field, column): (ipc::Field, usize)| match SourceColumn::of(field) {
-            Some(source) => Ok((column, source)),
-            None => {
-                let found = format!("an unsupported kind of {:?} array", field.type_type());
-                Err(Rejection::mismatch(&stream.columns[column], found).at_row(0))
-            }
+        let field = |(field, column): (ipc::Field, usize)| {
+            let mismatch = |found| Rejection::mismatch(&stream.columns[column], found).at_row(0);
+            let mut metadata = field.custom_metadata().into_iter().flatten();
+            let extension = metadata.find(|it| it.key() == Some(super::extensions::NAME_KEY));
+            super::extensions::check(extension.and_then(|it| it.value())).map_err(mismatch)?;
+            let unsupported = || format!("an unsupported kind of {:?} array", field.type_type());
+            let source = SourceColumn::of(field).ok_or_else(|| mismatch(unsupported()));
+            source.map(|it| (column, it))
         };
         let fields = declared
             .iter()
