@@ -232,6 +232,8 @@ These twelve explain most of the design. Read them in this order.
 - [A review of splits in place, packs and disks](review-of-packs-and-splits.md): where they meet frozen rows.
 - [Reviewing the lowering](reviewing-the-lowering.md): sets, subqueries and time zones in views, against PostgreSQL.
 - [A review of strides, sharing and the sign of zero](review-of-strides-and-sharing.md): two wrong answers that were fixed, and seven suspicions that were not confirmed.
+- [Sinks that lost changes, or stopped for good](bug-sinks-and-their-receivers.md): refused batches, growing topics and failing rows.
+- [Replacements and drops that hurt other readers](bug-changes-beside-other-teams.md): frozen subscriptions, and a deleted pager.
 - [A review of sinks, and of processes with several workers](review-of-sinks-and-parcels.md): a view that was sent twice.
 - [A review of tables that follow topics](review-of-topics.md): a merge that stopped for good, six silent differences from the source, and one that was mended later.
 - [A review of where suspensions, the store and the clocks meet](review-of-losses.md): what it found, and what it did not.
