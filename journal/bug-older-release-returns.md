@@ -13,3 +13,12 @@
 **Test.** [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs) checks what is logged.
 
 **Cost.** One more change in a new leader's first decision.
+
+## It came back on a restored log
+
+**Found by** another independent tester (a model). A restore sets the logged version of the messages to zero, so 22415ca5 ran if it was the first to start on a restored backup. All 2,000 rows of two tables were lost.
+
+The fix above guarded stored data with the number of the *messages*. Stored data had changed its form, so it is the stored format that must rise, and it is now 27. Every control entry starts with that number,
+so there is no way of making a log that forgets it. Format 26 is read as it is, and needs no `skewproof upgrade`. [`stored_format.rs`](../crates/cluster/control/tests/stored_format.rs) checks both directions.
+
+Keeping the version of the messages through a restore was the smaller change. It would have had to be remembered again for each new way of making a log.

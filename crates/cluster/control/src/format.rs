@@ -17,8 +17,11 @@
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
 
-/// The format of control entries. Raise it, once between two releases, when they need a migration.
-pub const STORED: StoredFormat = StoredFormat(26);
+/// The format of control entries. Raise it, once between two releases, when anything is stored that the
+/// earlier one would misread. That one then stops at the first such entry.
+pub const STORED: StoredFormat = StoredFormat(27);
+/// The oldest format that is read without a migration.
+const OLDEST_READ: u8 = 26;
 
 /// A numbered encoding that describes itself, for values that later builds must read.
 #[derive(Clone, Copy)]
@@ -49,15 +52,20 @@ impl StoredFormat {
 
     /// The value that [`Self::encode`] made these bytes from.
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unreadable> {
-        let mut decoder = rmp_serde::Deserializer::from_read_ref(body(self.0, bytes)?);
+        let known = (bytes.first().copied()).filter(|it| (OLDEST_READ..self.0).contains(it));
+        let body = body(known.unwrap_or(self.0), bytes)?;
+        let mut decoder = rmp_serde::Deserializer::from_read_ref(body);
         // The compiler bounds an expression's depth, and whatever it accepts must be read back.
         decoder.set_max_depth(u16::MAX.into());
         T::deserialize(&mut decoder).map_err(malformed)
     }
 
-    /// The number of the format that `bytes` have, if that is an earlier one.
+    /// The number of the format that `bytes` have, if that needs a migration.
     pub fn earlier_format(self, bytes: &[u8]) -> Option<u8> {
-        bytes.first().copied().filter(|number| *number < self.0)
+        bytes
+            .first()
+            .copied()
+            .filter(|number| *number < OLDEST_READ)
     }
 }
 
