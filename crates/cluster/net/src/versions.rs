@@ -16,8 +16,8 @@ use skewproof_control::{Format, StoredFormat, Unreadable};
 use crate::message::Envelope;
 
 /// The oldest version that this build speaks.
-pub const OLDEST: u8 = 24;
-const NEWEST: u8 = 24;
+pub const OLDEST: u8 = 25;
+const NEWEST: u8 = 25;
 /// Stands in for the next release's version in a rehearsal. Its bodies are MessagePack, which no other reads.
 const TRIAL: u8 = NEWEST + 1;
 
