@@ -15,6 +15,10 @@ from support.topics import Topic
 COLUMNS = "id INT PRIMARY KEY, v INT"
 
 
+def await_only_notices_of_clocks(cluster: Cluster, table: str) -> None:
+    cluster.await_rows(f"SELECT DISTINCT error LIKE '%clocks disagree%' FROM {table}_rejected", [(True,)])
+
+
 def test_a_table_that_is_made_after_its_topic_has_grown_has_each_keys_last_change(tmp_path, kafka):
     topic = Changes(kafka)
     topic.send([(key, {"v": 0}) for key in range(20_000)])
@@ -25,7 +29,7 @@ def test_a_table_that_is_made_after_its_topic_has_grown_has_each_keys_last_chang
         table = topic.table(cluster, COLUMNS)
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT count(*), sum(v) FROM {table}") == [(19_500, 500)]
-        assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
+        await_only_notices_of_clocks(cluster, table)
 
 
 def test_keys_that_keep_moving_end_with_their_last_change_across_a_crash(tmp_path, kafka):
@@ -44,7 +48,7 @@ def test_keys_that_keep_moving_end_with_their_last_change_across_a_crash(tmp_pat
             cluster.start()
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT * FROM {table} ORDER BY id") == sorted(row for row in expected.items() if row[1])
-        assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
+        await_only_notices_of_clocks(cluster, table)
 
 
 def test_a_partition_that_is_far_ahead_waits_and_misses_nothing(cluster, kafka):
@@ -55,7 +59,7 @@ def test_a_partition_that_is_far_ahead_waits_and_misses_nothing(cluster, kafka):
     table = topic.table(cluster, COLUMNS)
     topic.await_copied(cluster, table)
     assert cluster.sql(f"SELECT count(*), sum(v) FROM {table}") == [(4000, 4000)]
-    assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
+    await_only_notices_of_clocks(cluster, table)
 
 
 def test_a_backlog_of_small_compressed_messages_does_not_stop_the_merge(tmp_path, kafka):
@@ -193,7 +197,7 @@ def test_the_sources_own_clock_outranks_those_of_two_producers(cluster, kafka):
 
 
 @pytest.mark.parametrize("slow_millis", [0, 60_000])
-def test_the_rejects_say_when_timestamps_take_keys_back_to_their_old_partition(cluster, kafka, slow_millis):
+def test_the_rejects_say_whenever_producers_timestamps_order_a_moved_key(cluster, kafka, slow_millis):
     table = follow_a_topic_that_grew(cluster, kafka, slow_millis)
     doubts = f"SELECT kafka_partition, error LIKE '%clocks disagree%' FROM {table}_rejected"
-    cluster.await_rows(doubts, [(0, True)] if slow_millis else [])
+    cluster.await_rows(doubts, [(0 if slow_millis else 1, True)])

@@ -5,6 +5,7 @@
 //! offsets are marked as skipped, so a crash cannot lose them. Second, after each fetch the copier
 //! checks that the topic's id has not changed, and that it has kept in [`Contact`] with the brokers,
 //! before it saves anything. So it cannot confuse a recreated or restored topic with the old one.
+//! A save may still land long afterwards, so it first [claims](crate::history) the numbers that it uses.
 //!
 //! A table also needs each partition's records in order. The records of one fetch are saved in one
 //! entry, and only after all earlier offsets have been. So whichever gateway copies them, each
@@ -45,7 +46,7 @@ use crate::recent::Recent;
 use crate::registered::Transcoder;
 use crate::scan::Scanned;
 use crate::sequence::{Earlier, Sequence};
-use crate::stretch::Stretch;
+use crate::stretch::{Stretch, is_granted};
 use crate::topics::{Access, BROKER_TIMEOUT};
 use crate::{Share, Topics, holes, latest, reread, rows};
 
@@ -248,7 +249,9 @@ impl Copier {
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
             let may_save = |gathering: &mut Gathering| {
-                Ok(self.compare_with_rows(description, gathering)? && is_unchanged()?)
+                Ok(self.compare_with_rows(description, gathering)?
+                    && is_unchanged()?
+                    && self.claim_spans(description, gathering, stop)?)
             };
             let tombstone_life = LazyCell::new(|| holes::tombstone_life(access));
             let watch = |gathering: &mut Gathering| {
@@ -366,6 +369,26 @@ impl Copier {
             saved.send_replace(gathering.starts());
         }
         Ok(Ended::StoppedOrChanged)
+    }
+
+    /// Returns false if another copier was the first to claim one of the spans that have just been begun,
+    /// or if this one was stopped.
+    fn claim_spans(
+        &self,
+        topic: &Description,
+        gathering: &mut Gathering,
+        stop: &Stop,
+    ) -> Result<bool> {
+        let claims = gathering.stretches().map(|it| it.take_claims(&self.stream));
+        let claims = claims.collect::<Result<Vec<_>>>()?;
+        if claims.iter().all(Vec::is_empty) {
+            return Ok(true);
+        }
+        if !self.save(&claims, stop) {
+            return Ok(false);
+        }
+        let saved = self.progress(topic)?;
+        Ok(claims.iter().flatten().all(|it| is_granted(it, &saved)))
     }
 
     /// Returns false if the copier was stopped first.

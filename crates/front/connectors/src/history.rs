@@ -8,8 +8,11 @@
 //! are a new *generation*, with numbers of their own.
 //!
 //! Only proof starts a generation: another message where the fingerprinted one was, or a partition
-//! that ends before it. A message that compaction or retention has removed proves nothing. Every
-//! copier takes the lowest generation that is unused, so two that find the same proof agree.
+//! that ends before it. A message that compaction or retention may have removed proves nothing.
+//!
+//! **Two histories never share a span.** A copier takes the lowest generation that is unused, and saves
+//! a *claim* to it that names its first message. The log keeps only a span's first claim, and the copier
+//! saves messages only once it has seen its own there. So it does not matter how late a save lands.
 //!
 //! History can also be rewritten within an epoch, if the brokers have no epochs, or resume from an
 //! image of their memory. A generation then *forks* at the first message that is provably new.
@@ -49,7 +52,11 @@ pub enum Found {
 
 /// The partition as it is now.
 pub trait Source {
+    /// It finds aborted messages too, but no transaction's marker.
     fn at(&mut self, offset: u64) -> Result<Found>;
+
+    /// Whether the brokers may remove a message from between others.
+    fn may_be_compacted(&mut self) -> bool;
 }
 
 /// What to do with a message.
@@ -109,6 +116,8 @@ pub struct History {
     /// The last message that was found bygone, and the later one that showed it.
     bygone: Option<[Fingerprint; 2]>,
     unsaved: BTreeMap<TopicNote, u64>,
+    /// The claims to the spans that have been begun, until they are taken.
+    claims: Vec<TopicNote>,
     /// Why messages around the last one may have been missed.
     doubt: Option<&'static str>,
 }
@@ -124,8 +133,8 @@ impl History {
                     let ranges = std::iter::once(0..value).chain(progress.beyond.iter().cloned());
                     history.held.insert(generation, ranges.collect());
                 }
-                TopicNote::First(span, first) => {
-                    // Two copiers can start a span differently, if it is being compacted.
+                TopicNote::First(span, first) | TopicNote::Claim(span, first) => {
+                    // A span without a claim can have two, if it was being compacted.
                     let known = &mut spans.entry(span).or_default().first;
                     *known = Some(known.map_or(first, |other| other.min(first)));
                 }
@@ -145,6 +154,11 @@ impl History {
     /// The notes to save with the messages that have been found new since the last call.
     pub fn take_notes(&mut self) -> BTreeMap<TopicNote, u64> {
         std::mem::take(&mut self.unsaved)
+    }
+
+    /// The claims that the log must hold before the messages that have been found new are saved.
+    pub fn take_claims(&mut self) -> Vec<TopicNote> {
+        std::mem::take(&mut self.claims)
     }
 
     /// Why messages around the one just judged may have been missed, if they may.
@@ -209,6 +223,9 @@ impl History {
         }
         let numbers = self.next(span)?..number + 1;
         let copied = self.spans.entry(span).or_default();
+        if let (Some(first), None) = (copied.first, copied.last) {
+            self.unsaved.insert(TopicNote::First(span, first), 1);
+        }
         let last = pack_last(message);
         (copied.next, copied.last) = (numbers.end, Some(last));
         copied.latest_millis = copied.latest_millis.max(message.millis);
@@ -243,6 +260,7 @@ impl History {
         source: &mut impl Source,
     ) -> Result<Option<Fingerprint>> {
         let later = (self.spans.iter().rev()).take_while(|(span, _)| span.epoch > message.epoch);
+        let later = later.filter(|(_, copied)| copied.last.is_some());
         for (span, copied) in later.clone() {
             if let Some(held) = held_after(*span, copied, message.offset, source)? {
                 return Ok(Some(held));
@@ -292,13 +310,15 @@ impl History {
             epoch,
             generation: 0,
         };
-        if self.next(original)? == place(epoch, 0)?.number() {
+        if self.next(original)? == place(epoch, 0)?.number()
+            && self.spans[&original].first.is_none()
+        {
             self.spans.remove(&original);
         }
         self.present.clear();
-        let mut is_proved = false;
+        let (mut is_proved, mut doubt) = (false, None);
         for (span, copied) in self.spans.iter().filter(|(span, _)| span.epoch == epoch) {
-            let is_held = is_held(copied, message, source)?;
+            let is_held = is_held(copied, message, source, &mut doubt)?;
             match copied.first {
                 _ if is_held == Some(false) => {}
                 Some(first) if first.is_fork => drop(self.present.insert(first.floor, *span)),
@@ -311,6 +331,7 @@ impl History {
         }
         if !self.present.contains_key(&0) {
             self.begin(message, floor, false);
+            self.doubt = self.doubt.or(doubt);
         }
         Ok(())
     }
@@ -330,7 +351,7 @@ impl History {
             is_fork,
         };
         self.spans.entry(span).or_default().first = Some(first);
-        self.unsaved.insert(TopicNote::First(span, first), 1);
+        self.claims.push(TopicNote::Claim(span, first));
         let start = if is_fork { floor } else { 0 };
         self.present.retain(|other, _| *other < start);
         self.present.insert(start, span);
@@ -356,7 +377,8 @@ impl History {
         {
             // If compaction has removed the last, a message among the copied ones is new by its time alone.
             let holds_last = holds(source.at(offset)?, span.epoch, offset, matches);
-            is_new = !holds_last.unwrap_or(message.offset < first.offset);
+            let may_have_come_back = message.offset < first.offset && first.floor == 0;
+            is_new = !holds_last.unwrap_or(may_have_come_back);
         }
         Ok(is_new)
     }
@@ -418,11 +440,12 @@ fn survivor_after(
 }
 
 /// Whether the partition that has given `message` holds a span of the same epoch. `None` if
-/// nothing shows that.
+/// nothing shows that. It sets `doubt` if the answer rests on the topic's present settings.
 fn is_held(
     copied: &Copied,
     message: Fingerprint,
     source: &mut impl Source,
+    doubt: &mut Option<&'static str>,
 ) -> Result<Option<bool>> {
     let Some(first) = copied.first else {
         return Ok(None);
@@ -441,8 +464,10 @@ fn is_held(
     if let Some(is_held) = holds(found, message.epoch, first.offset, matches) {
         return Ok(Some(is_held));
     }
+    // A copied message was committed, so a transaction's marker in its place is of another history.
+    let is_hidden = !matches!(found, Found::Deleted);
     let Some((offset, matches)) = copied.last.map(unpack_last) else {
-        return Ok(None);
+        return Ok((is_hidden && !source.may_be_compacted()).then_some(false));
     };
     // Without its last message it may still be the same span, which has lost its tail. But that
     // would not put another message of the same epoch there.
@@ -450,6 +475,14 @@ fn is_held(
         Found::Message(last) if (last.epoch, last.offset) == (message.epoch, offset) => {
             let is_same = matches(last.checksum);
             (is_same || !matches!(found, Found::Deleted)).then_some(is_same)
+        }
+        _ if is_hidden && !source.may_be_compacted() => {
+            *doubt = Some(
+                "the partition lacks messages that were copied from it, so it is taken to have been \
+                 restored, and is copied from this offset on; if the topic was compacted until lately \
+                 instead, some messages count twice",
+            );
+            Some(false)
         }
         _ => None,
     })

@@ -130,6 +130,11 @@ pub fn tombstone_life(access: Access) -> Duration {
     ask().unwrap_or(USUAL_TOMBSTONE_LIFE)
 }
 
+/// Whether the topic is compacted, as it is taken to be if the brokers do not say.
+pub fn is_compacted(access: Access) -> bool {
+    tombstone_life(access) != Duration::MAX
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -13,6 +13,7 @@ use skewproof_query::{Row, Stream};
 
 use crate::agreement::Fingerprint;
 use crate::changes::{Change, Doubts, Outline};
+use crate::precedence::{SourceTime, Times};
 
 #[derive(Default)]
 pub struct LastChanges {
@@ -40,7 +41,7 @@ struct Last {
     millis: u64,
     /// The greatest timestamp of the key's changes in this partition.
     latest_millis: u64,
-    source_millis: Option<u64>,
+    source_time: Option<SourceTime>,
     rereading: Rereading,
     /// The row that this partition's changes leave.
     row: Option<Outline>,
@@ -85,29 +86,36 @@ impl LastChanges {
             }
         };
         last.become_that_of(message);
-        last.source_millis = change.source_millis;
+        last.source_time = change.source_time;
     }
 
     /// A bad message counts too, since other options may have let it be applied.
     pub fn note_bad(&mut self, (key, partition, message): (&Row, i32, Fingerprint)) {
         let last = self.last.entry((self.hash(key), partition)).or_default();
         last.become_that_of(message);
-        (last.source_millis, last.rereading) = (None, Rereading::Compare);
+        (last.source_time, last.rereading) = (None, Rereading::Compare);
     }
 
     pub fn judge(
         &self,
         (key, partition, message): (&Row, i32, Fingerprint),
-        source_millis: Option<u64>,
+        source: Option<SourceTime>,
     ) -> Rereading {
         let hash = self.hash(key);
         let mut lasts = self.last.range((hash, 0)..=(hash, i32::MAX));
         let own = self.last.get(&(hash, partition));
         let latest_millis = own.map_or(message.millis, |it| it.latest_millis.max(message.millis));
+        let ours = Times {
+            millis: message.millis,
+            source,
+        };
         let is_no_older =
-            |(&(_, other), last): (&(_, i32), &Last)| match last.source_millis.zip(source_millis) {
+            |(&(_, other), last): (&(_, i32), &Last)| match last.source_time.zip(source) {
                 _ if other == partition => last.offset > message.offset,
-                Some((its, ours)) => (its, last.millis) >= (ours, message.millis),
+                Some(_) => !ours.follow(Times {
+                    millis: last.millis,
+                    source: last.source_time,
+                }),
                 None => last.millis >= message.millis || last.latest_millis >= latest_millis,
             };
         if lasts.clone().any(is_no_older) {

@@ -31,6 +31,7 @@ mod merge;
 mod message;
 mod overlap;
 mod placement;
+mod precedence;
 mod readers;
 mod recent;
 mod registered;

@@ -8,11 +8,14 @@ use anyhow::{Result, ensure};
 
 use crate::agreement::Fingerprint;
 use crate::history::{Found, Source};
-use crate::readers::{REPORTS_ENDS, Readers};
+use crate::holes::is_compacted;
+use crate::readers::{REPORTS_ENDS, Readers, SEES_UNCOMMITTED};
 use crate::topics::{Access, BROKER_TIMEOUT};
 
-/// These consumers fetch little, and do not wait for more.
-const SETTINGS: [(&str, &str); 5] = [
+/// These consumers fetch little, and do not wait for more. An aborted message where a copied one was
+/// shows that the partition has been rewritten, so they see those too.
+const SETTINGS: [(&str, &str); 6] = [
+    SEES_UNCOMMITTED,
     REPORTS_ENDS,
     ("fetch.wait.max.ms", "1"),
     ("fetch.error.backoff.ms", "20"),
@@ -32,6 +35,7 @@ pub type Known = BTreeMap<u64, Found>;
 pub struct Lookups<'a> {
     access: Access<'a>,
     readers: Option<Readers>,
+    may_be_compacted: Option<bool>,
 }
 
 impl<'a> Lookups<'a> {
@@ -39,6 +43,7 @@ impl<'a> Lookups<'a> {
         Self {
             access,
             readers: None,
+            may_be_compacted: None,
         }
     }
 
@@ -173,6 +178,11 @@ impl Source for InPartition<'_, '_> {
             Some(found) => Ok(found),
             None => self.lookups.at(self.partition, offset),
         }
+    }
+
+    fn may_be_compacted(&mut self) -> bool {
+        let access = self.lookups.access;
+        *(self.lookups.may_be_compacted).get_or_insert_with(|| is_compacted(access))
     }
 }
 

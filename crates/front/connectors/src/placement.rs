@@ -20,8 +20,6 @@ struct Record {
     since_millis: u64,
     /// The hashes and times of some such messages.
     witnesses: Vec<(u32, u64)>,
-    /// Whether some message is not where it would have put it in a smaller topic either.
-    is_refuted: bool,
 }
 
 impl Placement {
@@ -35,8 +33,6 @@ impl Placement {
     /// Notes a message. One without a `key` could be anywhere.
     pub fn note(&mut self, key: Option<&[u8]>, partition: i32, millis: u64) {
         for (hash, it) in HASHES.iter().zip(&mut self.records) {
-            let was_placed = |key| could_place(hash(key), partition, self.partitions);
-            it.is_refuted = it.is_refuted || !key.is_none_or(was_placed);
             if millis < it.since_millis {
                 continue;
             }
@@ -52,24 +48,11 @@ impl Placement {
         }
     }
 
-    /// Whether a key is now put in this partition, by a hash that could have placed every message so far.
-    pub fn is_home(&self, key: &[u8], partition: i32) -> bool {
-        (HASHES.iter().zip(&self.records))
-            .any(|(hash, it)| !it.is_refuted && hash(key) % self.partitions == partition as u32)
-    }
-
     /// The time since which no key is known to have moved, or `u64::MAX`.
     pub fn fixed_since_millis(&self) -> u64 {
         let believed = (self.records.iter()).filter(|it| it.witnesses.len() == WITNESSES);
         believed.map(|it| it.since_millis).min().unwrap_or(u64::MAX)
     }
-}
-
-/// Whether a hash gives this partition in a topic of at most so many.
-fn could_place(hash: u32, partition: i32, most: u32) -> bool {
-    (partition as u32 + 1..=most)
-        .rev()
-        .any(|count| hash % count == partition as u32)
 }
 
 fn murmur2(key: &[u8]) -> u32 {

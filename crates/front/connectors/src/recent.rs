@@ -15,6 +15,7 @@ use std::hash::BuildHasher;
 use skewproof_query::Row;
 
 use crate::placement::Placement;
+use crate::precedence::{SourceTime, Times};
 
 /// The partitions share this many remembered messages, within the two bounds below.
 const REMEMBERED: usize = 1 << 18;
@@ -34,8 +35,16 @@ pub struct Origin {
     pub millis: u64,
     /// As the event has it, if the table's version column is an LSN.
     pub lsn: Option<u64>,
-    /// By the source's own clock. Those of two producers may differ.
-    pub source_millis: Option<u64>,
+    pub source_time: Option<SourceTime>,
+}
+
+impl Origin {
+    fn times(self) -> Times {
+        Times {
+            millis: self.millis,
+            source: self.source_time,
+        }
+    }
 }
 
 /// How a change stands to the last one of its key.
@@ -43,8 +52,8 @@ pub struct Origin {
 pub enum Succession {
     /// That one is in the same partition, or is not remembered.
     InPlace,
-    /// It is the later, and that one is in this other partition.
-    MovedFrom(i32),
+    /// It is the later, and that one is in another partition.
+    Moved,
     /// It must not be applied, for this reason.
     Outdated(String),
 }
@@ -140,11 +149,10 @@ impl Recent {
             None => Succession::InPlace,
             Some(old) if old.partition == new.partition => Succession::InPlace,
             Some(old)
-                if old.millis < new.millis
-                    && new.lsn.is_none_or(|it| old.lsn <= Some(it))
-                    && (new.source_millis).is_none_or(|it| old.source_millis <= Some(it)) =>
+                if new.times().follow(old.times())
+                    && new.lsn.is_none_or(|it| old.lsn <= Some(it)) =>
             {
-                Succession::MovedFrom(old.partition)
+                Succession::Moved
             }
             Some(old) => {
                 return Succession::Outdated(format!(
@@ -196,14 +204,14 @@ mod tests {
                 offset,
                 millis,
                 lsn: None,
-                source_millis: None,
+                source_time: None,
             };
             recent.forget_the_oldest(1000);
             recent.note(&vec![Value::Int(key)], origin, true)
         };
         assert_eq!(note(1, 0, 0, 10), Succession::InPlace);
         assert_eq!(note(1, 0, 1, 9), Succession::InPlace);
-        assert_eq!(note(1, 1, 0, 20), Succession::MovedFrom(0));
+        assert_eq!(note(1, 1, 0, 20), Succession::Moved);
         (2..500).for_each(|offset| drop(note(2, 0, offset, 15)));
         assert!(matches!(note(1, 0, 500, 20), Succession::Outdated(_)));
         (1..500).for_each(|offset| drop(note(3, 1, offset, 30)));
@@ -222,7 +230,7 @@ mod tests {
             offset: 0,
             millis,
             lsn: None,
-            source_millis: None,
+            source_time: None,
         };
         let mut recent = Recent::new(2, 1, true);
         recent.start_after(1, 90, false);

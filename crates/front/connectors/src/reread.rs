@@ -14,7 +14,7 @@ use crate::changes::Changes;
 use crate::describe::Description;
 use crate::feed::Fetched;
 use crate::history::unpack_last;
-use crate::holes::tombstone_life;
+use crate::holes::is_compacted;
 use crate::readers::{REPORTS_ENDS, Readers};
 use crate::registered::Transcoder;
 use crate::scan::{Rejections, Scan, Scanned};
@@ -119,7 +119,7 @@ pub fn scan(
     let readers = Readers::connect(access, &[REPORTS_ENDS])?;
     let held = readers.all_held(&Vec::from_iter(0..topic.partitions))?;
     let starts = BTreeMap::from_iter(held.iter().map(|(at, it)| (*at, it.start)));
-    let is_compacted = tombstone_life(access) != Duration::MAX;
+    let is_compacted = is_compacted(access);
     let spans = copied_spans(saved, topic.id, 0..rereads);
     let mut scan = Scan::new(changes, spans, &held, is_compacted, rejections());
     let mut reading = readers.start(&scan.unread().map(|it| (it, starts[&it])).collect())?;

@@ -44,8 +44,9 @@ pub struct Rejections {
 #[derive(Default)]
 pub struct Scanned {
     pub floor_millis: u64,
-    /// The floor if what look like markers were tombstones. Below it, a put that was applied needs its row.
-    pub wary_floor_millis: u64,
+    /// Whether an offset that may have held a deletion is missing. A put that was applied then needs its
+    /// row. The messages that are left cannot show how a missing one spelled its key, or where it put it.
+    pub may_lack_deletions: bool,
     /// Empty if the source's own versions order the changes.
     pub last_changes: LastChanges,
     /// Messages that every reading so far is known to have rejected.
@@ -64,6 +65,7 @@ pub struct Scan<'a> {
     trimmed_until: u64,
     gaps_until: u64,
     lost_until: u64,
+    has_gap: bool,
     has_long_gap: bool,
     last_changes: LastChanges,
     never_applied: BTreeSet<Address>,
@@ -129,6 +131,7 @@ impl<'a> Scan<'a> {
             trimmed_until: 0,
             gaps_until: 0,
             lost_until,
+            has_gap: false,
             has_long_gap: false,
             last_changes: LastChanges::default(),
             never_applied: counts.into_keys().collect(),
@@ -157,6 +160,7 @@ impl<'a> Scan<'a> {
             self.trimmed_until = self.trimmed_until.max(missing_until);
         } else if missing_until > 0 {
             self.gaps_until = self.gaps_until.max(missing_until);
+            self.has_gap = true;
             self.has_long_gap |= expected + 1 < it.offset;
         }
         let key = changes.placed_key(fetched.stored_key());
@@ -208,6 +212,7 @@ impl<'a> Scan<'a> {
         let mut finished = Vec::new();
         for (partition, Lane { past, .. }) in self.unread.extract_if(.., is_read) {
             if past.first < past.end {
+                self.has_gap = true;
                 self.trimmed_until = self.trimmed_until.max(past.latest_millis + 1);
             }
             finished.push(partition);
@@ -221,12 +226,14 @@ impl<'a> Scan<'a> {
             true => self.trimmed_until.max(self.gaps_until),
             false => self.trimmed_until,
         };
+        let may_lack_deletions =
+            self.has_gap || (self.trimmed_until > 0 && self.placement.is_some());
         let fixed_since = self.placement.map_or(0, |it| it.fixed_since_millis());
         let mut ends = Vec::from_iter(self.forms.into_values());
         ends.sort_unstable();
         let one_form_since = ends.into_iter().nth_back(1).unwrap_or(0);
         Scanned {
-            wary_floor_millis: self.gaps_until.min(fixed_since.max(one_form_since)),
+            may_lack_deletions,
             floor_millis: (dropped_until.min(fixed_since.max(one_form_since))).max(self.lost_until),
             last_changes: self.last_changes,
             never_applied: self.never_applied,

@@ -23,8 +23,8 @@ use crate::scan::{BELOW_THE_FLOOR, Scanned};
 
 const ROW_IS_GONE: &str = "this change is not applied again, since its row is gone and the topic may have \
     dropped its deletion; if the row should be here, write it again";
-const MOVED_BACK: &str = "this change is applied after one in its key's new partition, by their \
-    timestamps, as later ones may be; if the producers' clocks disagree, such rows are out of date, so \
+const MOVED_BY_CLOCKS: &str = "this change is applied after one of its key in another partition, by their \
+    producers' timestamps, as later ones may be; if those clocks disagree, such rows are out of date, so \
     write them again, and give the topic message.timestamp.type=LogAppendTime";
 
 pub struct Sequence {
@@ -36,8 +36,8 @@ pub struct Sequence {
     earlier: Earlier,
     /// The partitions whose last new message was below the floor.
     passing_over: BTreeSet<i32>,
-    /// The partitions for which [`MOVED_BACK`] has been said.
-    moved_back: BTreeSet<i32>,
+    /// The partitions for which [`MOVED_BY_CLOCKS`] has been said.
+    moved_by_clocks: BTreeSet<i32>,
 }
 
 /// The messages that a [second reading](crate::reread) must not apply.
@@ -64,7 +64,7 @@ impl Sequence {
             recent,
             earlier,
             passing_over: BTreeSet::new(),
-            moved_back: BTreeSet::new(),
+            moved_by_clocks: BTreeSet::new(),
         })
     }
 
@@ -111,21 +111,21 @@ impl Sequence {
         }
         let message = match followed.transpose()? {
             Err(why) => Message::bad(place, fetched.millis, why),
-            Ok((mut change, moved_from)) => {
+            Ok((mut change, has_moved)) => {
                 let stream = self.changes.stream();
                 let lsn_version = self
                     .order
                     .give_version(fetched.partition, &mut change, stream);
                 let json = change.to_json(stream);
                 let mut message = Message::new(place, fetched.millis, Some(json.as_bytes()));
-                (message.lsn_version, message.has_moved) = (lsn_version, moved_from.is_some());
-                let is_by_clocks = change.source_millis.is_none() && change.lsn.is_none();
+                (message.lsn_version, message.has_moved) = (lsn_version, has_moved);
+                let is_by_clocks = change.source_time.is_none() && change.lsn.is_none();
                 if is_by_clocks
-                    && moved_from.is_some_and(|it| self.is_home(fetched, it))
+                    && has_moved
                     && !fetched.is_dated_by_broker
-                    && self.moved_back.insert(partition)
+                    && self.moved_by_clocks.insert(partition)
                 {
-                    message.notice = Some(MOVED_BACK);
+                    message.notice = Some(MOVED_BY_CLOCKS);
                 }
                 message.doubts = change.doubts;
                 message
@@ -144,7 +144,7 @@ impl Sequence {
         // Some releases did not note a renamed column's former name.
         let columns = 0..self.changes.table().columns.len();
         change.doubts.absent = columns.filter(|at| change.values[*at].is_none()).collect();
-        if it.millis < scanned.wary_floor_millis {
+        if scanned.may_lack_deletions {
             change.doubts.identity.get_or_insert(Identity {
                 source_key: Vec::new(),
                 needs_row: true,
@@ -158,22 +158,15 @@ impl Sequence {
             return Rereading::Compare;
         };
         let place = (&key, fetched.partition, fetched.fingerprint);
-        (self.earlier.scanned.last_changes).judge(place, change.source_millis)
+        (self.earlier.scanned.last_changes).judge(place, change.source_time)
     }
 
-    /// Whether a stock partitioner now puts a message's key in this partition.
-    fn is_home(&self, fetched: &Fetched, partition: i32) -> bool {
-        let placement = self.recent.as_ref().and_then(|it| it.placement.as_ref());
-        (placement.zip(self.changes.placed_key(fetched.stored_key())))
-            .is_some_and(|(it, key)| it.is_home(key, partition))
-    }
-
-    /// A message's change, and the partition that its key has moved from.
+    /// A message's change, and whether its key has moved from another partition.
     fn follow<'a>(
         &mut self,
         fetched: &'a Fetched,
         is_new: bool,
-    ) -> Result<Option<(Change<'a>, Option<i32>)>, String> {
+    ) -> Result<Option<(Change<'a>, bool)>, String> {
         if let Some(placement) = self.recent.as_mut().and_then(|it| it.placement.as_mut()) {
             let key = self.changes.placed_key(fetched.stored_key());
             placement.note(key, fetched.partition, fetched.fingerprint.millis);
@@ -191,14 +184,13 @@ impl Sequence {
             offset: fetched.fingerprint.offset,
             millis: fetched.fingerprint.millis,
             lsn: change.lsn,
-            source_millis: change.source_millis,
+            source_time: change.source_time,
         };
         let note =
             |it: &mut Recent| Some(it.note(&self.changes.key_of(&change.values)?, origin, is_new));
         match self.recent.as_mut().and_then(note) {
             Some(Succession::Outdated(why)) => Err(why),
-            Some(Succession::MovedFrom(other)) => Ok(Some((change, Some(other)))),
-            _ => Ok(Some((change, None))),
+            succession => Ok(Some((change, succession == Some(Succession::Moved)))),
         }
     }
 }

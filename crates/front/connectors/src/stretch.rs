@@ -243,6 +243,16 @@ impl Stretch {
         Ok(())
     }
 
+    /// The requests that claim its new spans. It may be [taken](Self::take) only if the log keeps them all.
+    pub fn take_claims(&mut self, stream: &Stream) -> Result<Vec<Records>> {
+        let mut requests = Vec::new();
+        for claim in self.history.take_claims() {
+            let no_rows = batch_of(stream, &[])?;
+            requests.extend(number(stream, &self.producer(claim), &no_rows, &[], 0..1));
+        }
+        Ok(requests)
+    }
+
     /// Empties the stretch, which then starts where it ended.
     pub fn take(&mut self, stream: &Stream, rejects: &Stream) -> Result<Sorted> {
         let mut sorted = Sorted::default();
@@ -360,10 +370,16 @@ impl Stretch {
     }
 }
 
+/// Whether a stream that has `saved` this progress has kept a claim.
+pub fn is_granted(claim: &Records, saved: &[Progress]) -> bool {
+    saved.iter().any(|it| it.producer == claim.producer)
+}
+
 fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
     match note {
         TopicNote::Generation(generation) | TopicNote::Floor(generation) => Some(generation),
         TopicNote::First(span, _)
+        | TopicNote::Claim(span, _)
         | TopicNote::Last(span)
         | TopicNote::Latest(span)
         | TopicNote::Several(span) => Some(&mut span.generation),

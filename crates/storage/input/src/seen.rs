@@ -162,6 +162,14 @@ impl Seen {
 }
 
 impl StreamSeen {
+    /// Whether this is a claim of a topic's span that has been claimed already.
+    fn is_span_taken(&self, producer: &Producer) -> bool {
+        producer.least_rival().is_some_and(|least| {
+            let next = self.producers.get_next(&least);
+            next.is_some_and(|(other, _)| other.least_rival().as_ref() == Some(&least))
+        })
+    }
+
     /// Marks a section's numbers as seen, and returns the rows of those that were new. `is_repeat`
     /// says that the log has repeated the whole entry.
     fn note(
@@ -187,7 +195,7 @@ impl StreamSeen {
                 verdicts.extend(verdict.map(|it| ((keys.section, index), it)));
                 enters &= verdicts.values().next_back() == Some(&Verdict::Unchanged);
             }
-            if !enters {
+            if !enters || self.is_span_taken(&run.producer) {
                 first_row += run.rows as usize;
                 continue;
             }

@@ -22,7 +22,9 @@ pub struct Span {
 }
 
 /// The first message that was copied from a [`Span`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct FirstMessage {
     /// Its offset.
     pub offset: u64,
@@ -59,6 +61,23 @@ pub enum TopicNote {
     Floor(u32),
     /// A table has copied all that the partition had at this time, in seconds since 1970.
     CopiedAt,
+    /// Gives the span's numbers to the history that has this message, before any is used. The duplicate
+    /// filter keeps only the first claim of each span. Its value means nothing.
+    Claim(Span, FirstMessage),
+}
+
+impl Producer {
+    /// If it is a [`TopicNote::Claim`], the one that sorts first among all possible claims of its span.
+    pub(crate) fn least_rival(&self) -> Option<Self> {
+        let Self::TopicNote(id, partition, note) = self else {
+            return None;
+        };
+        let TopicNote::Claim(span, _) = **note else {
+            return None;
+        };
+        let least = TopicNote::Claim(span, FirstMessage::default());
+        Some(Self::TopicNote(*id, *partition, least.into()))
+    }
 }
 
 /// Presents all the notes and generations of a partition as the one producer that users know.

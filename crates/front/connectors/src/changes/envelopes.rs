@@ -7,6 +7,7 @@ use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
 
 use super::paths::{self, by_columns};
 use super::values::Writer;
+use crate::precedence::SourceTime;
 
 /// What Debezium's flattening can add to a row. Both are always strings.
 const FLATTENED_DELETION: &str = "__deleted";
@@ -164,14 +165,20 @@ impl<'a> Event<'a> {
         (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
     }
 
-    /// When the source made the change, by its own clock. A snapshot's row has no such time.
-    pub fn source_millis(&self) -> Option<u64> {
+    /// Some connectors give a snapshot's rows the time 0, which is none.
+    pub fn source_time(&self) -> Option<SourceTime> {
         #[derive(serde::Deserialize)]
         struct Source {
             ts_ms: u64,
         }
-        let source = self.source.filter(|_| self.op != Op::Read)?;
-        Some(serde_json::from_str::<Source>(source.get()).ok()?.ts_ms)
+        let millis = serde_json::from_str::<Source>(self.source?.get())
+            .ok()?
+            .ts_ms;
+        let is_snapshot = self.op == Op::Read;
+        (millis > 0).then_some(SourceTime {
+            millis,
+            is_snapshot,
+        })
     }
 
     /// The JSON of one field of the source, which flattening may have put in the row.

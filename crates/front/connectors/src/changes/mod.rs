@@ -65,7 +65,7 @@ pub struct Change<'a> {
     /// The event's LSN, if it has one and that is the table's version column.
     pub lsn: Option<u64>,
     /// When the source made it, if the event says so.
-    pub source_millis: Option<u64>,
+    pub source_time: Option<crate::precedence::SourceTime>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -139,7 +139,7 @@ impl Changes {
         let updates_key =
             raw.has_old_key || (event.op == Op::Insert && previous.is_some_and(is_first_part));
         Ok(Some(Change {
-            source_millis: event.source_millis(),
+            source_time: event.source_time(),
             ..self.read(&event, schema, raw.key, updates_key)?
         }))
     }
@@ -305,7 +305,7 @@ impl Changes {
         let lsn = (self.stream.lsn_version()).and_then(|at| values[at].as_deref());
         Ok(Change {
             lsn: lsn.map(crate::lsn::parse).transpose()?.flatten(),
-            source_millis: None,
+            source_time: None,
             values,
             doubts,
         })

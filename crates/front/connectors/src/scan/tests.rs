@@ -340,6 +340,17 @@ fn a_moved_key_stays_deleted_if_the_gap_of_its_tombstone_looks_like_a_marker() {
     assert!(world.rejects[0].contains("its row is gone"));
 }
 
+#[test]
+fn a_row_stays_deleted_if_its_dropped_tombstone_spelled_the_key_otherwise() {
+    let mut world = World::new("");
+    world.write(0, Some(r#"{"id":1}"#), Some("{}"));
+    world.write(0, Some(r#"{"id": 1}"#), None);
+    world.write(0, Some(r#"{"id":2}"#), Some("{}"));
+    world.compact(0);
+    assert_eq!(world.times_applied_by(WITH_EPOCH), [3]);
+    assert!(world.rejects[0].contains("its row is gone"));
+}
+
 proptest! {
     #![proptest_config(ProptestConfig { rng_seed: RngSeed::Fixed(7), ..Default::default() })]
 

@@ -13,6 +13,7 @@ use crate::history::Found;
 use crate::overlap::{Overlap, STEP};
 
 mod bygone;
+mod restored;
 
 /// A partition. Each message holds a number that no other has, which is its timestamp too.
 #[derive(Clone, Default)]
@@ -20,6 +21,8 @@ struct Partition {
     messages: Vec<Fingerprint>,
     held: Range<u64>,
     epoch: i32,
+    /// Whether its missing offsets are transactions' markers.
+    is_never_compacted: bool,
 }
 
 impl Partition {
@@ -53,6 +56,10 @@ impl Source for &Partition {
             None => Found::Nothing,
         })
     }
+
+    fn may_be_compacted(&mut self) -> bool {
+        !self.is_never_compacted
+    }
 }
 
 /// A stream and its rejects, with the second column of each of their records.
@@ -81,7 +88,17 @@ impl Cluster {
         Stretch::resume((7, 0), self.rereads, &progress, first)
     }
 
+    fn claim(&mut self, stretch: &mut Stretch) -> Result<bool> {
+        let claims = stretch.take_claims(&self.streams[0])?;
+        claims.iter().try_for_each(|it| self.admit(it.clone()))?;
+        let saved = self.seen.producers();
+        Ok(claims.iter().all(|it| is_granted(it, &saved)))
+    }
+
     fn save(&mut self, stretch: &mut Stretch) -> Result<()> {
+        if !self.claim(stretch)? {
+            return Ok(());
+        }
         let Sorted { bad, good } = stretch.take(&self.streams[0], &self.streams[1])?;
         let mut requests = bad.into_iter().chain(good.into_iter().rev());
         requests.try_for_each(|request| self.admit(request))

@@ -1,0 +1,62 @@
+//! Which of a key's changes is the later, if they are in two partitions. No I/O.
+//!
+//! The source's own clock decides where both changes have its time, since their producers' clocks may
+//! disagree. But a transaction that is open across a snapshot is dated before it, and comes after it.
+//! So a snapshot's row follows a change only if the messages' timestamps say so too.
+
+/// When the source made a change, or read a row for a snapshot, by its own clock.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct SourceTime {
+    pub millis: u64,
+    pub is_snapshot: bool,
+}
+
+/// The times of one change.
+#[derive(Clone, Copy, Default)]
+pub struct Times {
+    /// Its message's timestamp.
+    pub millis: u64,
+    pub source: Option<SourceTime>,
+}
+
+impl Times {
+    /// Of two changes, at most one follows the other.
+    pub fn follow(self, other: Self) -> bool {
+        let is_stamped_later = self.millis > other.millis;
+        let Some((ours, theirs)) = self.source.zip(other.source) else {
+            return is_stamped_later;
+        };
+        match (ours.is_snapshot, theirs.is_snapshot) {
+            (false, true) => ours.millis > theirs.millis || is_stamped_later,
+            (true, false) => ours.millis >= theirs.millis && is_stamped_later,
+            _ => (ours.millis, self.millis) > (theirs.millis, other.millis),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn times(millis: u64, made: u64, is_snapshot: bool) -> Times {
+        let source = Some(SourceTime {
+            millis: made,
+            is_snapshot,
+        });
+        Times { millis, source }
+    }
+
+    #[test]
+    fn a_change_from_a_producer_with_a_slow_clock_follows_what_its_source_made_earlier() {
+        for is_snapshot in [false, true] {
+            let (old, new) = (times(70, 70, is_snapshot), times(40, 100, false));
+            assert!(new.follow(old) && !old.follow(new));
+        }
+    }
+
+    #[test]
+    fn a_transaction_that_was_open_across_a_snapshot_follows_it() {
+        let (row, change) = (times(70, 70, true), times(80, 60, false));
+        assert!(change.follow(row) && !row.follow(change));
+    }
+}
