@@ -8,8 +8,8 @@ Found by a reviewer (a model). It is open, but mostly no longer silent.
 
 **Why the row cannot be put right.** Letting the key's new partition win was considered. But a producer that has not yet heard of the new partition writes the very same messages, with true timestamps, and there the old partition must win.
 
-**What was done.** If timestamps take a key out of the partition where a stock partitioner now puts it, the rejects say so, once for each partition and run of the copier. They do not for another partitioner, for messages without keys, or if the first change is no longer [remembered](../crates/front/connectors/src/recent.rs).
+**What was done.** Whenever only producers' timestamps order a key's changes in two partitions, the rejects say so, once for each partition and run of the copier. They do not if the first change is no longer [remembered](../crates/front/connectors/src/recent.rs).
 
-**Test.** `test_the_rejects_say_when_timestamps_take_keys_back_to_their_old_partition`. An expected failure in `test_known_issues_topics.py` asks for the right row.
+**Test.** `test_the_rejects_say_whenever_producers_timestamps_order_a_moved_key`. An expected failure in `test_known_issues_topics.py` asks for the right row.
 
-**Cost.** A producer that is slow to hear of new partitions causes the same row in the rejects, although the table is right.
+**Cost.** A move under clocks that agree causes the same row in the rejects, although the table is right.
