@@ -510,6 +510,7 @@ These twelve explain most of the design. Read them in this order.
 - [A table with another key than its source's kept old rows, and deleted a wrong one](bug-other-key.md)
 - [A stream missed messages after a restore that it did not notice](bug-quick-restore.md)
 - [A stream missed messages after its topic's brokers were restored from a backup](bug-restored-topic.md)
+- [A copier inferred what its topic no longer showed](bug-inferred-topic-history.md)
 - [A topic's lost tail counted twice, or not at all, when it came back](bug-returned-tail.md)
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
 - [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)

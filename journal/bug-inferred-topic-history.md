@@ -18,6 +18,7 @@ The tests are `stretch/tests/restored.rs`, `scan/tests.rs` and `precedence.rs`.
 
 ## What remains
 
+- Under `key_partition = 'fixed'`, a dropped tombstone that spelled its key otherwise still lets the row come back. Asking for the row there too kept out changes that an earlier reading had passed over, which nothing records.
 - A topic that was compacted until lately, and has lost both ends of a span, is taken for restored. Messages can then count twice, and the rejects say so.
 - On a compacted topic, a marker at a span's first offset still proves nothing, so timestamps decide.
 - A change that was always rejected is applied by `ALTER TABLE SET` even if its key's tombstone is gone. Curing that takes a stored origin for each row and tombstone, which would also replace second readings.

@@ -232,8 +232,10 @@ impl<'a> Scan<'a> {
         let mut ends = Vec::from_iter(self.forms.into_values());
         ends.sort_unstable();
         let one_form_since = ends.into_iter().nth_back(1).unwrap_or(0);
+        // Saying that keys are fixed is how a user applies what was passed over, which has no row.
+        let is_vouched_for = self.changes.topic().spelling.has_fixed_keys && one_form_since == 0;
         Scanned {
-            may_lack_deletions,
+            may_lack_deletions: may_lack_deletions && !is_vouched_for,
             floor_millis: (dropped_until.min(fixed_since.max(one_form_since))).max(self.lost_until),
             last_changes: self.last_changes,
             never_applied: self.never_applied,
