@@ -16,3 +16,8 @@ One cause was [a bug in the guard](bug-forgetful-controller.md). The others were
 Only where an entry has been sent twice are first occurrences compared, in order. The outage tests now check order too. No limit was changed.
 
 **The cost.** `scripts/test kafka` needs root and loop devices to pass.
+
+## The README's example on Kafka
+
+It failed once in a whole run, and its message was lost. Alone on a busy host, it passed 15 of 15 times. It was the only test whose brokers had a `TMPDIR` of their own, and so a separate list of reserved ports.
+Another test's brokers could thus be given one of its nine ports while they started or were stopped. It now shares the list. That this caused the failure is inferred, not seen.

@@ -5,7 +5,7 @@ import contextlib
 import pytest
 from psycopg import pq
 
-from support.harness import Cluster
+from support.harness import Cluster, eventually
 from support.stalls import LONGEST_SECONDS, memory_mib
 
 
@@ -18,6 +18,14 @@ def test_the_prepared_statements_of_many_connections_share_a_limit(tmp_path):
             if connection.pgconn.prepare(b"", sql).status != pq.ExecStatus.COMMAND_OK:
                 break
             assert memory_mib(cluster, "gateway-0") < 2000
+
+
+def test_what_a_long_statement_has_freed_is_given_back(tmp_path):
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster, cluster.connect() as connection:
+        sql = b"SELECT 1 IN (%s1)" % (b"1," * 900_000)
+        assert connection.pgconn.prepare(b"", sql).status == pq.ExecStatus.COMMAND_OK
+        # Its tree takes 300 MiB, and parsing it 600 more. Other freed memory is kept for a minute.
+        eventually(lambda: memory_mib(cluster, "gateway-0") < 600, 40)
 
 
 def test_a_statement_whose_tree_is_not_kept_runs_with_each_set_of_parameters(tmp_path):

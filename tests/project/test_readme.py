@@ -8,6 +8,7 @@ import os
 import re
 import signal
 import subprocess
+import tempfile
 from contextlib import ExitStack, contextmanager
 
 import pytest
@@ -104,7 +105,8 @@ def test_the_example_prints_its_rows_when_pasted_whole(shell):
 def test_the_example_on_kafka(shell):
     start = command("kafka start")
     try:
-        with shell(start) as brokers:
+        # Brokers reserve their ports in the temporary folder, so it must be the one that other tests' brokers use.
+        with shell(start, TMPDIR=tempfile.gettempdir()) as brokers:
             bootstrap = printed(brokers, r"(?<=bootstrap )\S+")
             assert brokers.wait(PATIENCE) == 0
         try_the_example(shell, command("up", "--kafka").replace("HOST:PORT,...", bootstrap))

@@ -422,10 +422,7 @@ async fn run_gateway(args: &Args) -> Result<()> {
     let outlets = skewproof_sinks::Outlets::new(topics.default_brokers.clone());
     let sinking = skewproof_node::run_sinks(client.clone(), std::sync::Arc::new(outlets));
     let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);
-    let served = client.clone();
-    tokio::spawn(crate::allocator::give_back_under_load(move || {
-        served.take_subscribers_load()
-    }));
+    crate::allocator::give_back_under_load(client.clone())?;
     tokio::select! {
         outcome = tokio::spawn(copying) => outcome??,
         outcome = sinking => outcome?,

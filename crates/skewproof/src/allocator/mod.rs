@@ -4,12 +4,11 @@
 pub mod huge_pages;
 
 use std::alloc::{GlobalAlloc, Layout};
-use std::convert::Infallible;
 use std::ffi::{c_int, c_long};
 use std::time::Duration;
 
 use mimalloc::MiMalloc;
-use skewproof_node::note_allocation;
+use skewproof_node::{Client, note_allocation};
 
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
@@ -50,8 +49,10 @@ const PURGE_DELAY: c_int = 15;
 /// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
 /// rows at each one.
 const KEPT_MILLISECONDS: c_long = 60_000;
-/// A gateway keeps no freed memory while its subscribers' backlogs and updates take more than this.
-const LOAD_MARK_BYTES: usize = 8 << 20;
+/// A gateway keeps no freed memory while its subscribers' backlogs and updates take more than this,
+const SUBSCRIBERS_MARK_BYTES: usize = 8 << 20;
+/// or its running statements this.
+const STATEMENTS_MARK_BYTES: usize = 256 << 20;
 /// How often it looks at them, and so how long it then keeps what is freed.
 const LOAD_CHECK: Duration = Duration::from_millis(50);
 
@@ -71,16 +72,23 @@ pub fn keep_freed_memory() {
     mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
 }
 
-/// Gives freed memory back whenever `load_bytes` is over a mark. Large updates and backlogs come and go
-/// in bursts, and keeping what they free for a minute would take much more than their limits allow.
-pub async fn give_back_under_load(load_bytes: impl Fn() -> usize) -> Infallible {
-    loop {
-        tokio::time::sleep(LOAD_CHECK).await;
-        if load_bytes() > LOAD_MARK_BYTES {
-            // This fails only if the process is stopping.
-            let _ = tokio::task::spawn_blocking(|| mi_collect(true)).await;
+/// Gives freed memory back whenever a gateway's load is over a mark. Large updates, backlogs and syntax trees
+/// come and go in bursts, and keeping what they free for a minute would take much more than their limits allow.
+///
+/// It has a thread of its own, because a task that parses a long statement can hold up the runtime's timers.
+pub fn give_back_under_load(gateway: Client) -> std::io::Result<()> {
+    let keep_looking = move || {
+        loop {
+            std::thread::sleep(LOAD_CHECK);
+            let subscribers = gateway.take_subscribers_load();
+            let statements = gateway.pools().trees.take_peak();
+            if subscribers > SUBSCRIBERS_MARK_BYTES || statements > STATEMENTS_MARK_BYTES {
+                mi_collect(true);
+            }
         }
-    }
+    };
+    let thread = std::thread::Builder::new().name("give-back".into());
+    thread.spawn(keep_looking).map(drop)
 }
 
 #[cfg(test)]

@@ -51,6 +51,8 @@ struct Books {
 #[derive(Debug, Default)]
 struct Ledger {
     bytes: usize,
+    /// The most that `bytes` has been since [`FairPool::take_peak`].
+    peak_bytes: usize,
     users: BTreeMap<Arc<str>, Holdings>,
     /// How many times something has been given back.
     releases: u64,
@@ -133,6 +135,12 @@ impl FairPool {
         (books.limit_bytes, books.reserve_bytes) = (limit_bytes, reserve_bytes);
     }
 
+    /// About the most that it has held since the last call.
+    pub fn take_peak(&self) -> usize {
+        let take = |ledger: &mut Ledger| std::mem::replace(&mut ledger.peak_bytes, ledger.bytes);
+        lock(&self.books).ledgers.iter_mut().map(take).sum()
+    }
+
     /// A new account of `user`. Whoever holds it must free its memory once it is evicted.
     pub fn account(self: &Arc<Self>, user: &str) -> Account {
         Account(Arc::new(Holder {
@@ -154,6 +162,7 @@ impl Ledger {
             entry.or_insert_with(|| (0, account.clone())).0 += bytes;
             holdings.bytes += bytes;
             self.bytes += bytes;
+            self.peak_bytes = self.peak_bytes.max(self.bytes);
         }
     }
 
