@@ -9,6 +9,8 @@ from psycopg import errors
 from support.harness import Cluster, eventually, patiently
 from support.receivers import ALERTS, STATE, Webhook, flash, webhook  # noqa: F401
 
+SET_ASIDE = "SELECT state, error LIKE 'rows set aside: 1,%' FROM skewproof.sinks"
+
 
 def test_a_body_that_is_too_large_is_split_and_only_a_row_that_is_becomes_a_gap(tmp_path: Path, webhook: Webhook) -> None:
     webhook.answer = lambda body: 413 if len(body) > 10_000 else 200
@@ -17,10 +19,34 @@ def test_a_body_that_is_too_large_is_split_and_only_a_row_that_is_becomes_a_gap(
         patiently(lambda: cluster.sql("INSERT INTO t SELECT k, '' FROM generate_series(1, 1000) k"))
         patiently(lambda: cluster.sql("UPDATE t SET pad = repeat('x', 20000) WHERE k = 500"))
         cluster.sql(f"CREATE SINK copy FROM t {webhook.options}")
-        cluster.await_rows("SELECT state, delivered, gaps FROM skewproof.sinks", [("live", 1000, 1)])
-        assert webhook.rows() == [(k, "") for k in range(1, 1001) if k != 500]
-        (gap,) = (it for it in webhook.changes() if "gap" in it)
+        eventually(lambda: webhook.rows() == [(k, "") for k in range(1, 1001) if k != 500])
+        (gap,) = webhook.gaps()
         assert "413" in gap["error"]
+        cluster.await_rows(SET_ASIDE, [("failing", True)])
+        patiently(lambda: cluster.sql("DELETE FROM t WHERE k = 500"))
+        cluster.await_rows(STATE, [("live", 0)])
+
+
+@pytest.mark.parametrize("refusal", ["500", "400 and no empty lists", "hanging up"])
+def test_a_refused_row_lets_the_others_pass_and_comes_once_it_is_taken(tmp_path: Path, webhook: Webhook, refusal: str) -> None:
+    if refusal == "500":
+        webhook.answer = lambda body: 500 if b"xxx" in body else 200
+    elif refusal == "hanging up":
+        webhook.hangs_up_over = 10_000
+    else:
+        webhook.answer = lambda body: 400 if b"xxx" in body or b"[]" in body else 200
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql(f"CREATE TABLE t (k INT PRIMARY KEY, pad TEXT); CREATE SINK copy FROM t {webhook.options}")
+        for key, length in (1, 0), (2, 8_000_000 if refusal == "hanging up" else 3), (3, 0):
+            patiently(lambda key=key, length=length: cluster.sql(f"INSERT INTO t VALUES ({key}, repeat('x', {length}))"))
+        eventually(lambda: webhook.story() == [(1, 1), (3, 1)])
+        cluster.await_rows(SET_ASIDE, [("failing", True)])
+        cluster.crash()
+        webhook.answer, webhook.hangs_up_over = lambda _: 200, 1 << 30
+        cluster.start()
+        eventually(lambda: webhook.story() == [(1, 1), (3, 1), (2, 1)])
+        assert [it["sequence"] for it in webhook.gaps()] == [webhook.changes()[-1]["late"]] == [1]
+        cluster.await_rows(STATE, [("live", 0)])
 
 
 def test_a_huge_row_holds_back_no_other(tmp_path: Path, webhook: Webhook) -> None:

@@ -48,7 +48,7 @@ def read(topic: Topic, changes: int) -> tuple[Received, set[bytes]]:
         def has_all() -> bool:
             messages.extend(it for it in consumer.consume(1000, 0.2) if not it.error())
             received.arrivals = [json.loads(it.value()) for it in messages]
-            return len(received.changes()) == changes
+            return len(received.changes()) >= changes
 
         eventually(has_all)
     return received, {it.key() for it in messages}
@@ -65,7 +65,8 @@ def test_nothing_overtakes_a_message_that_the_brokers_refuse(brokers: Kafka, sen
     received, keys = read(topic, 1001)
     assert "too large" in received.changes()[0]["error"]
     assert [key for key, _ in received.rows()] == list(range(1, 1001)) and keys == {b"pager"}
-    sender.await_rows(PAGER, [(1001, 1)])
+    assert len(received.gaps()) == 1
+    sender.await_rows("SELECT delivered - gaps FROM skewproof.sinks", [(1000,)])
 
 
 def test_a_row_is_as_large_as_its_topic_allows(brokers: Kafka, sender: Cluster) -> None:

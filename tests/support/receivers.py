@@ -32,6 +32,10 @@ class Received:
         assert versions == sorted(versions)
         return firsts
 
+    def gaps(self) -> list[dict]:
+        """Without those for late changes that were refused again."""
+        return [it for it in self.changes() if "gap" in it and "late" not in it]
+
     def story(self) -> list[tuple]:
         return [(it["row"]["k"], it["diff"]) for it in self.changes() if "row" in it]
 
@@ -52,11 +56,15 @@ class Webhook(Received):
         self.paths: set[str] = set()
         self.answer: Callable[[bytes], int] = lambda _: self.status
         self.answer_headers = {"Location": "/elsewhere"}
+        self.hangs_up_over = 1 << 30
         self.last_headers: dict[str, str] = {}
 
         class Handler(BaseHTTPRequestHandler):
             def do_POST(self) -> None:
-                text = self.rfile.read(int(self.headers["Content-Length"]))
+                if (length := int(self.headers["Content-Length"])) > webhook.hangs_up_over:
+                    self.send_error(413)
+                    return
+                text = self.rfile.read(length)
                 body, status = json.loads(text), webhook.answer(text)
                 webhook.last_headers = {name.lower(): value for name, value in self.headers.items()}
                 webhook.paths.add(self.path)

@@ -32,13 +32,16 @@ fn members(
         diff,
         row,
         error,
+        late,
     }: &SinkChange,
 ) -> String {
     let (key, value) = row.as_deref().map_or(("gap", "true"), |row| ("row", row));
     let error = (error.as_deref()).map(|it| format!(",\"error\":{}", serde_json::json!(it)));
+    let late = late.map(|it| format!(",\"late\":{it}"));
     format!(
-        "\"sequence\":{sequence},\"time_ms\":{time_ms},\"version\":{version},\"diff\":{diff},\"{key}\":{value}{}",
-        error.unwrap_or_default()
+        "\"sequence\":{sequence},\"time_ms\":{time_ms},\"version\":{version},\"diff\":{diff},\"{key}\":{value}{}{}",
+        error.unwrap_or_default(),
+        late.unwrap_or_default()
     )
 }
 

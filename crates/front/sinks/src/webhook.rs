@@ -35,7 +35,11 @@ impl Webhooks {
             request = request.header(name, value);
         }
         let answer = request.body(body).send().await;
-        let answer = answer.map_err(|it| anyhow::Error::from(it.without_url()))?;
+        // A webhook may hang up, or hang, over a body that it cannot take.
+        let answer = answer.map_err(|it| match it.is_connect() {
+            true => Undelivered::Failed(it.without_url().into()),
+            false => Undelivered::Choked(it.without_url().into()),
+        })?;
         if answer.status().is_success() {
             return Ok(());
         }
@@ -48,7 +52,10 @@ impl Webhooks {
             }
             (StatusCode::PAYLOAD_TOO_LARGE, _) => Undelivered::TooLarge(why),
             (_, Some(pause)) => Undelivered::Busy(why, pause),
-            (_, None) => Undelivered::Failed(why),
+            (StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS, None) => {
+                Undelivered::Failed(why)
+            }
+            (_, None) => Undelivered::Choked(why),
         })
     }
 }

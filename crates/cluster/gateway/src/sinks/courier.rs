@@ -1,18 +1,17 @@
 //! Decides what a sink sends after each of its receiver's answers.
 //!
-//! Most failures say nothing about the changes, which are then sent again for ever. If the receiver *refuses* a
-//! batch, for its size or its content, the batch is halved until one change is left.
+//! No answer proves that a change can never be delivered, so none is ever dropped here. A batch that fails is
+//! halved until one change is left, and that one is at worst set `aside`, to be offered again later.
 //!
-//! **Invariant:** a change is given up only if the receiver has taken an empty batch and then refused that
-//! change alone, and has been doing so for a while. It counts as delivered only once the receiver has confirmed
-//! a gap with its number.
+//! **Invariant:** a change loses its place only if others wait behind it, it has been refused alone for a while,
+//! and it is refused once more just after the receiver has shown that it is well.
 
 use std::time::Duration;
 
 use skewproof_query::Sink;
 use tokio::time::Instant;
 
-use super::journal::BATCH_BYTES;
+use super::journal::{BATCH_BYTES, Delivery};
 use super::{Receivers, SinkChange};
 
 const FIRST_PAUSE: Duration = Duration::from_millis(50);
@@ -21,8 +20,13 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_REQUESTED_PAUSE: Duration = Duration::from_secs(300);
 /// How long later changes wait for one that is too large.
 const SIZE_PATIENCE: Duration = Duration::from_secs(5);
-/// The same for one whose content is refused, which is likelier to be a passing fault of the receiver's.
-const CONTENT_PATIENCE: Duration = Duration::from_secs(30);
+/// The same for one that is refused otherwise, which is likelier to be a passing fault of the receiver's.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The same if there is no way to learn whether the receiver is well.
+const BLIND_PATIENCE: Duration = Duration::from_secs(300);
+/// Each change that is set aside halves the patience, until none has been for this long. Otherwise a bad row
+/// that keeps changing would hold the others back without end.
+const CALM: Duration = Duration::from_secs(60);
 
 /// Why a receiver has not confirmed some changes.
 #[derive(Debug)]
@@ -31,9 +35,11 @@ pub enum Undelivered {
     TooLarge(anyhow::Error),
     /// It does not take what they say.
     Invalid(anyhow::Error),
+    /// It has failed over them, which may or may not be their fault.
+    Choked(anyhow::Error),
     /// It wants nothing for this long.
     Busy(anyhow::Error, Duration),
-    /// Anything else.
+    /// For a reason that has nothing to do with them.
     Failed(anyhow::Error),
 }
 
@@ -44,11 +50,20 @@ impl From<anyhow::Error> for Undelivered {
 }
 
 impl Undelivered {
-    /// If the changes themselves were refused, the reason, and how long to go on trying.
-    fn refusal(&self) -> Option<(&anyhow::Error, Duration)> {
+    fn why(&self) -> String {
+        let (Self::TooLarge(why)
+        | Self::Invalid(why)
+        | Self::Choked(why)
+        | Self::Busy(why, _)
+        | Self::Failed(why)) = self;
+        format!("{why:#}")
+    }
+
+    /// If the changes may be to blame, how long they keep their place.
+    fn patience(&self) -> Option<Duration> {
         match self {
-            Self::TooLarge(why) => Some((why, SIZE_PATIENCE)),
-            Self::Invalid(why) => Some((why, CONTENT_PATIENCE)),
+            Self::TooLarge(_) => Some(SIZE_PATIENCE),
+            Self::Invalid(_) | Self::Choked(_) => Some(PATIENCE),
             Self::Busy(..) | Self::Failed(_) => None,
         }
     }
@@ -56,11 +71,10 @@ impl Undelivered {
 
 /// What has come of offering some changes.
 pub enum Attempt {
-    /// The receiver has the first so many, or gaps in their places.
-    Confirmed {
-        changes: usize,
-        gaps: u64,
-    },
+    /// The receiver has the first so many.
+    Confirmed(usize),
+    /// The first should be set aside, for this reason.
+    Refused(String),
     Failed {
         why: String,
         pause: Duration,
@@ -72,9 +86,12 @@ pub struct Courier<'a> {
     sink: &'a Sink,
     max_bytes: usize,
     pause: Duration,
-    /// Since when single changes have been refused by a receiver that is otherwise well. All the changes
-    /// of a backlog share one wait, or a row that keeps changing would hold the others back without end.
-    refusing_since: Option<Instant>,
+    /// The next so many changes have failed together. It is 0 if none have.
+    suspects: usize,
+    /// Since when the next change has been refused alone, with no sign that the receiver is unwell.
+    refused_since: Option<Instant>,
+    /// How many changes have been set aside since the last [`CALM`], and when the last was.
+    streak: Option<(u32, Instant)>,
 }
 
 fn bytes(changes: &[SinkChange]) -> usize {
@@ -88,7 +105,9 @@ impl<'a> Courier<'a> {
             sink,
             max_bytes: BATCH_BYTES,
             pause: FIRST_PAUSE,
-            refusing_since: None,
+            suspects: 0,
+            refused_since: None,
+            streak: None,
         }
     }
 
@@ -97,87 +116,84 @@ impl<'a> Courier<'a> {
         self.max_bytes
     }
 
-    pub fn note_caught_up(&mut self) {
-        self.refusing_since = None;
-    }
-
-    /// Offers `changes`, or the first few.
-    pub async fn deliver(&mut self, id: &str, changes: &[SinkChange]) -> Attempt {
-        match self.offer(id, changes).await {
-            Ok((changes, gaps)) => {
-                self.pause = FIRST_PAUSE;
-                Attempt::Confirmed { changes, gaps }
+    /// Offers the changes of `delivery`, or the first few.
+    pub async fn deliver(&mut self, id: &str, delivery: &Delivery) -> Attempt {
+        match self.offer(id, delivery).await {
+            Ok(attempt) => {
+                (self.pause, self.refused_since) = (FIRST_PAUSE, None);
+                attempt
             }
-            Err(Undelivered::Busy(why, pause)) => {
-                self.wait(&why, pause.min(LONGEST_REQUESTED_PAUSE))
-            }
-            Err(Undelivered::TooLarge(why) | Undelivered::Invalid(why)) => {
-                self.wait(&why, Duration::ZERO)
-            }
-            Err(Undelivered::Failed(why)) => self.put_off(&why),
+            Err(failure) => self.put_off(&failure),
         }
     }
 
-    /// Notes a failure that says nothing about the changes.
-    pub fn put_off(&mut self, why: &anyhow::Error) -> Attempt {
-        self.refusing_since = None;
-        self.wait(why, Duration::ZERO)
-    }
-
-    fn wait(&mut self, why: &anyhow::Error, at_least: Duration) -> Attempt {
-        let (why, pause) = (format!("{why:#}"), self.pause.max(at_least));
+    pub fn put_off(&mut self, failure: &Undelivered) -> Attempt {
+        self.refused_since.take_if(|_| failure.patience().is_none());
+        let pause = match failure {
+            Undelivered::Busy(_, asked) => LONGEST_REQUESTED_PAUSE.min(*asked).max(self.pause),
+            _ => self.pause,
+        };
         self.pause = LONGEST_PAUSE.min(2 * self.pause);
+        let why = failure.why();
         Attempt::Failed { why, pause }
     }
 
-    /// Returns how many changes the receiver has confirmed, and how many of those it got as gaps.
-    async fn offer(
-        &mut self,
-        id: &str,
-        mut changes: &[SinkChange],
-    ) -> Result<(usize, u64), Undelivered> {
-        let (receivers, sink, mut takes_empty_batch) = (self.receivers, self.sink, false);
+    async fn offer(&mut self, id: &str, delivery: &Delivery) -> Result<Attempt, Undelivered> {
+        let mut is_well = false;
         loop {
-            let Err(failure) = receivers.send(sink, id, changes).await else {
+            let changes = match self.suspects.div_ceil(2) {
+                0 => &delivery.changes,
+                half => &delivery.changes[..half.min(delivery.changes.len())],
+            };
+            let Err(failure) = self.receivers.send(self.sink, id, changes).await else {
                 if bytes(changes) >= self.max_bytes {
                     self.max_bytes = BATCH_BYTES.min(self.max_bytes + self.max_bytes / 16);
                 }
-                return Ok((changes.len(), 0));
+                self.suspects = self.suspects.saturating_sub(changes.len());
+                return Ok(Attempt::Confirmed(changes.len()));
             };
-            let Some((why, patience)) = failure.refusal() else {
+            let Some(patience) = failure.patience() else {
                 return Err(failure);
             };
-            if changes.len() > 1 {
-                changes = &changes[..changes.len() / 2];
-                self.max_bytes = self.max_bytes.min(bytes(changes));
-            } else if !takes_empty_batch {
-                (receivers.send(sink, id, &[]).await).inspect_err(|it| {
-                    self.refusing_since.take_if(|_| it.refusal().is_some());
-                })?;
-                takes_empty_batch = true;
-            } else if self
-                .refusing_since
-                .get_or_insert_with(Instant::now)
-                .elapsed()
-                < patience
-            {
-                return Err(failure);
-            } else {
-                let gap = SinkChange {
-                    diff: 0,
-                    row: None,
-                    error: Some(format!("this change was refused: {why:#}").into()),
-                    ..changes[0]
-                };
-                receivers.send(sink, id, &[gap]).await?;
-                tracing::warn!(
-                    "sink {} has left out change {}: {why:#}",
-                    sink.name,
-                    changes[0].sequence
-                );
-                self.max_bytes = BATCH_BYTES;
-                return Ok((1, 1));
+            self.suspects = changes.len();
+            let [change] = changes else {
+                if matches!(failure, Undelivered::TooLarge(_)) {
+                    self.max_bytes = self.max_bytes.min(bytes(&changes[..changes.len() / 2]));
+                }
+                continue;
+            };
+            let waited = (self.refused_since.get_or_insert_with(Instant::now)).elapsed();
+            let streak = self.streak.filter(|(_, last)| last.elapsed() < CALM);
+            let streak = streak.map_or(0, |(count, _)| count);
+            let may_wait = delivery.is_alone || waited + FIRST_PAUSE < patience / 2u32.saturating_pow(streak);
+            if is_well {
+                self.streak = Some((streak.saturating_add(1), Instant::now()));
             }
+            // A late change has no place to keep.
+            if is_well || change.late.is_some() {
+                (self.suspects, self.max_bytes) = (0, BATCH_BYTES);
+                return Ok(Attempt::Refused(failure.why()));
+            } else if may_wait || change.row.is_none() {
+                return Err(failure);
+            }
+            self.probe(id, delivery.taken.as_slice(), waited).await?;
+            is_well = true;
+        }
+    }
+
+    /// Fails if the receiver no longer takes what it has `taken` before, which may be nothing.
+    async fn probe(
+        &mut self,
+        id: &str,
+        taken: &[SinkChange],
+        waited: Duration,
+    ) -> Result<(), Undelivered> {
+        match self.receivers.send(self.sink, id, taken).await {
+            // It may only object to empty lists.
+            Err(failure @ Undelivered::Invalid(_)) if taken.is_empty() => {
+                (waited >= BLIND_PATIENCE).then_some(()).ok_or(failure)
+            }
+            outcome => outcome.inspect_err(|_| (self.refused_since, self.streak) = (None, None)),
         }
     }
 }

@@ -1,7 +1,7 @@
 //! A sink's journal: the numbered changes that it sends, in records. It does no I/O.
 //!
 //! The changes add up to the rows that the receiver will have, which the next gateway must know. So that old
-//! records can be deleted, those rows are now and then written out in a *summary*.
+//! records can be deleted, those rows are now and then written out in a *summary*, as is what is set aside.
 //!
 //! Each record names its cluster. A restored cluster cannot know what the original has sent since the backup,
 //! so to it the receiver has no rows. It still delivers the original's records, under the original's id.
@@ -16,6 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_control::{ClusterId, Version};
 
+use super::aside::{Aside, Refused};
 use super::feed::{Step, Steps};
 use super::rows::{CHANGE_BYTES, Rows};
 
@@ -41,6 +42,9 @@ pub struct SinkChange {
     /// For a gap that leaves out only some rows, what is wrong with them.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub error: Option<Arc<str>>,
+    /// If the change was set aside, the number that it first had.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late: Option<u64>,
 }
 
 /// Stored as JSON.
@@ -63,6 +67,15 @@ enum Content {
         time_ms: i64,
         gaps: u64,
         rows: Vec<(Arc<str>, i64)>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        aside: Vec<Refused>,
+    },
+    /// A gap takes the place of an undelivered change.
+    SetAside {
+        sequence: u64,
+        error: Arc<str>,
+        /// `None` if another cluster has numbered it, since this one sends all the rows anyway.
+        kept: Option<Refused>,
     },
 }
 
@@ -74,23 +87,42 @@ pub struct Journal {
     /// That of the last change.
     pub version: Version,
     rows: Rows,
+    pub aside: Aside,
     pub next_sequence: u64,
     time_ms: i64,
     /// How many gaps it has ever had.
     pub gaps: u64,
-    /// The receiver had confirmed the changes before this one when the journal was read.
+    /// The receiver has confirmed the changes before this one.
     delivered: u64,
     /// The unconfirmed changes, each with its record's number and cluster.
     backlog: VecDeque<(u64, ClusterId, SinkChange)>,
     backlog_bytes: usize,
+    /// The last change with a row that the receiver is known to have confirmed.
+    last_taken: Option<(ClusterId, SinkChange)>,
     /// The first record of the last whole summary.
     summary: u64,
-    /// The same for one that is not whole yet, with its rows.
-    partial: (u64, Rows),
+    /// The same for one that is not whole yet, with its content.
+    partial: (u64, Rows, Aside),
     bytes_since_summary: usize,
 }
 
+/// What a sink has to deliver next.
+pub struct Delivery {
+    /// The cluster that has numbered them.
+    pub cluster: ClusterId,
+    /// There is at least one.
+    pub changes: Vec<SinkChange>,
+    /// Whether the first is all of the backlog.
+    pub is_alone: bool,
+    /// An earlier change with a row, which the receiver has confirmed.
+    pub taken: Option<SinkChange>,
+}
+
 impl SinkChange {
+    pub(super) fn first_sequence(&self) -> u64 {
+        self.late.unwrap_or(self.sequence)
+    }
+
     pub(super) fn bytes(&self) -> usize {
         let text = self.row.as_ref().or(self.error.as_ref());
         CHANGE_BYTES + text.map_or(0, |it| it.len())
@@ -131,6 +163,7 @@ impl Journal {
             Content::Changes(changes) => {
                 for change in changes {
                     match &change.row {
+                        Some(_) if change.late.is_some() => self.aside.note_queued(&change),
                         Some(row) => self.rows.add(row, change.diff),
                         None => self.gaps += 1,
                     }
@@ -140,7 +173,28 @@ impl Journal {
                     if change.sequence >= self.delivered {
                         self.backlog_bytes += change.bytes();
                         self.backlog.push_back((number, cluster, change));
+                    } else {
+                        self.note_taken(cluster, change);
                     }
+                }
+            }
+            Content::SetAside {
+                sequence,
+                error,
+                kept,
+            } => {
+                let found = (self.backlog).binary_search_by_key(&sequence, |(.., it)| it.sequence);
+                if let Ok(at) = found {
+                    let change = &mut self.backlog[at].2;
+                    self.backlog_bytes -= change.bytes();
+                    (change.diff, change.row, change.error) = (0, None, Some(error));
+                    self.backlog_bytes += change.bytes();
+                }
+                self.last_taken.take_if(|(_, it)| it.sequence == sequence);
+                self.gaps += 1;
+                if let Some(refused) = kept {
+                    self.bytes_since_summary += refused.bytes();
+                    self.aside.insert(refused, self.delivered);
                 }
             }
             Content::Summary {
@@ -151,25 +205,34 @@ impl Journal {
                 time_ms,
                 gaps,
                 rows,
+                aside,
             } => {
                 if is_first {
-                    self.partial = (number, Rows::default());
+                    self.partial = (number, Rows::default(), Aside::default());
                 }
                 (rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
+                (aside.into_iter()).for_each(|it| self.partial.2.insert(it, self.delivered));
                 if is_last {
-                    (self.summary, self.rows) = std::mem::take(&mut self.partial);
+                    (self.summary, self.rows, self.aside) = std::mem::take(&mut self.partial);
                     (self.version, self.next_sequence, self.gaps) = (version, next_sequence, gaps);
                     (self.time_ms, self.bytes_since_summary) = (time_ms, 0);
                 }
             }
         }
         if cluster != self.cluster {
-            self.rows = Rows::default();
+            (self.rows, self.aside) = Default::default();
+        }
+    }
+
+    fn note_taken(&mut self, cluster: ClusterId, change: SinkChange) {
+        self.aside.note_delivered(&change);
+        if change.row.is_some() {
+            self.last_taken = Some((cluster, change));
         }
     }
 
     pub fn bytes(&self) -> usize {
-        self.backlog_bytes + self.rows.bytes()
+        self.backlog_bytes + self.rows.bytes() + self.aside.bytes()
     }
 
     pub fn is_full(&self, max_backlog: usize) -> bool {
@@ -201,6 +264,7 @@ impl Journal {
                     diff,
                     row: row.cloned(),
                     error: step.error().cloned(),
+                    late: None,
                 };
                 let growth = change.bytes() as isize * diff.signum() as isize;
                 view_bytes = view_bytes.saturating_add_signed(growth);
@@ -210,24 +274,57 @@ impl Journal {
         if view_bytes > max_bytes.max(self.rows.bytes()) {
             return None;
         }
+        Some(self.records_of(changes))
+    }
+
+    /// The records that put those changes in the backlog again that were set aside and are due.
+    pub fn records_for_retries(&self, now_ms: i64) -> Vec<Record> {
+        let late = |(sequence, refused): (u64, &Refused)| SinkChange {
+            sequence,
+            time_ms: now_ms.max(self.time_ms),
+            version: self.version,
+            diff: refused.diff,
+            row: Some(refused.row.clone()),
+            error: None,
+            late: Some(refused.first),
+        };
+        match Vec::from_iter((self.next_sequence..).zip(self.aside.due(now_ms)).map(late)) {
+            none if none.is_empty() => Vec::new(),
+            changes => self.records_of(changes),
+        }
+    }
+
+    /// The record that sets the first undelivered change aside.
+    pub fn record_for_refusal(&self, error: Arc<str>, now_ms: i64) -> Option<Record> {
+        let (_, cluster, change) = self.backlog.front()?;
+        let content = Content::SetAside {
+            sequence: change.sequence,
+            kept: (self.aside.entry(change, &error, now_ms)).filter(|_| *cluster == self.cluster),
+            error,
+        };
+        let cluster = self.cluster;
+        Some(Record { cluster, content })
+    }
+
+    fn records_of(&self, changes: Vec<SinkChange>) -> Vec<Record> {
         let changes = batches(changes, SinkChange::bytes).into_iter();
         let changes = changes.filter(|it| !it.is_empty()).map(Content::Changes);
         let (contents, cluster) = (self.due_summary().into_iter().chain(changes), self.cluster);
-        Some(
-            contents
-                .map(|content| Record { cluster, content })
-                .collect(),
-        )
+        Vec::from_iter(contents.map(|content| Record { cluster, content }))
     }
 
     fn due_summary(&self) -> Vec<Content> {
-        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * self.rows.bytes()) {
+        let size = self.rows.bytes() + self.aside.bytes();
+        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * size) {
             return Vec::new();
         }
         let rows = self.rows.iter().map(|(row, copies)| (row.clone(), copies));
-        let parts = batches(rows, |(row, _)| row.len() + CHANGE_BYTES);
+        let rows = batches(rows, |(row, _)| row.len() + CHANGE_BYTES).into_iter();
+        let aside = batches(self.aside.iter().cloned(), Refused::bytes).into_iter();
+        let aside = aside.filter(|it| !it.is_empty()).map(|it| (Vec::new(), it));
+        let parts = Vec::from_iter(rows.map(|it| (it, Vec::new())).chain(aside));
         let count = parts.len();
-        let part = |(at, rows)| Content::Summary {
+        let part = |(at, (rows, aside))| Content::Summary {
             is_first: at == 0,
             is_last: at + 1 == count,
             version: self.version,
@@ -235,20 +332,30 @@ impl Journal {
             time_ms: self.time_ms,
             gaps: self.gaps,
             rows,
+            aside,
         };
         parts.into_iter().enumerate().map(part).collect()
     }
 
-    /// The next changes to deliver, if there are any, with the cluster that has numbered them. The last may
-    /// take them past `max_bytes`.
-    pub fn undelivered(&self, max_bytes: usize) -> Option<(ClusterId, Vec<SinkChange>)> {
-        let (cluster, mut bytes) = (self.backlog.front()?.1, 0);
+    /// The next changes to deliver, if there are any. The last may take them past `max_bytes`. If the first
+    /// must be set aside behind another of its row, this fails with the reason for which that one was.
+    pub fn undelivered(&self, max_bytes: usize) -> Option<Result<Delivery, Arc<str>>> {
+        let ((_, cluster, first), mut bytes) = (self.backlog.front()?, 0);
+        if let Some(earlier) = self.aside.ahead_of(first) {
+            return Some(Err(earlier.error.clone()));
+        }
         let batch = self.backlog.iter().take_while(|(_, its, change)| {
             let has_room = bytes < max_bytes;
             bytes += change.bytes();
-            has_room && *its == cluster
+            has_room && its == cluster && self.aside.ahead_of(change).is_none()
         });
-        Some((cluster, batch.map(|(.., it)| it.clone()).collect()))
+        let taken = self.last_taken.as_ref().filter(|(its, _)| its == cluster);
+        Some(Ok(Delivery {
+            cluster: *cluster,
+            changes: batch.map(|(.., it)| it.clone()).collect(),
+            is_alone: self.backlog.len() == 1,
+            taken: taken.map(|(_, it)| it.clone()),
+        }))
     }
 
     /// How many changes are undelivered.
@@ -258,8 +365,11 @@ impl Journal {
 
     /// Notes that the receiver has the first `count` of those.
     pub fn confirm(&mut self, count: usize) {
-        let confirmed = self.backlog.drain(..count);
-        self.backlog_bytes -= confirmed.map(|(.., it)| it.bytes()).sum::<usize>();
+        for (_, cluster, change) in Vec::from_iter(self.backlog.drain(..count)) {
+            self.backlog_bytes -= change.bytes();
+            self.delivered = change.sequence + 1;
+            self.note_taken(cluster, change);
+        }
     }
 
     /// The numbers of the records that can be deleted.

@@ -8,6 +8,8 @@
 //! | `feed` | puts the changes from both in the order of their versions |
 //! | `runner` | numbers them, saves them in the sink's `journal`, and delivers only what that has |
 //! | `courier` | decides what to send after each of the receiver's answers |
+//! | `aside` | keeps the changes that the receiver has refused, to offer them again |
+//! | `budget` | shares out the gateway's memory |
 //! | `outbox` | the table that holds the journals |
 //!
 //! # Why nothing is lost, and a repeat can be recognised
@@ -20,6 +22,8 @@
 //! A gateway begins where the journal ends, or after the version up to which the control state says that it
 //! is complete. From there every version is read, or retraced, or announced to the receiver as a *gap*.
 
+mod aside;
+mod budget;
 mod courier;
 mod feed;
 mod journal;
@@ -32,7 +36,6 @@ mod runner;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -57,9 +60,6 @@ const JOURNAL_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(60);
 /// The control log is told how far the sinks are once in so many versions.
 const VERSIONS_BETWEEN_REPORTS: Version = 8;
-/// Once a gateway's sinks hold this much together, each may take only a little more.
-const MAX_BYTES: usize = 1 << 30;
-const FREE_BYTES: usize = 1 << 20;
 
 /// The world outside the cluster, as sinks see it.
 #[async_trait::async_trait]
@@ -86,8 +86,7 @@ struct Sinks {
     running: Mutex<BTreeMap<u64, (Arc<Runner>, AbortHandle)>>,
     followers: live::Followers,
     missed: retrace::Queue,
-    /// About the size of all their rows and changes.
-    bytes: AtomicUsize,
+    budget: budget::Budget,
 }
 
 impl Client {
@@ -101,7 +100,7 @@ impl Client {
             running: Mutex::default(),
             followers: live::Followers::default(),
             missed: retrace::Queue::default(),
-            bytes: 0.into(),
+            budget: budget::Budget::default(),
         });
         sinks.start(sinks.clone().share_out());
         sinks.start(sinks.clone().report_versions());
@@ -126,15 +125,6 @@ impl Sinks {
 
     fn now_ms(&self) -> i64 {
         self.client.0.endpoint.host().wall_micros() / 1000
-    }
-
-    /// How much one sink may hold of something, if that is usually `most`.
-    fn limit(&self, most: usize) -> usize {
-        if self.bytes.load(Relaxed) < MAX_BYTES {
-            most
-        } else {
-            FREE_BYTES
-        }
     }
 
     /// This gateway's place among the working ones, and their number.
@@ -231,8 +221,7 @@ impl Sinks {
                     alike.entry(versions).or_default().push(*id);
                 }
             }
-            let bytes = lock(&self.running).values().map(|(it, _)| it.bytes()).sum();
-            self.bytes.store(bytes, Relaxed);
+            (self.budget).recount(lock(&self.running).values().map(|(it, _)| it.bytes()));
             let report = |((saved, read), sinks)| SinksReached { sinks, saved, read };
             let reports = Vec::from_iter(alike.into_iter().map(report));
             if !reports.is_empty() {

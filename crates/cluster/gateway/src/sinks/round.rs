@@ -7,7 +7,6 @@
 //! `on_error = 'skip'`. Now and then it subscribes in the first lane again, to learn whether the failure is over.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use futures::FutureExt;
 use skewproof_control::{ControlState, Upstream, Version, ViewId};
@@ -245,14 +244,16 @@ impl Member {
                 true => has_huge_row = true,
                 false => rows.add(&text, *copies),
             }
-            if rows.bytes() > sinks.limit(MAX_VIEW_BYTES) * (1 + usize::from(following.has_rows)) {
+            if rows.bytes()
+                > sinks.budget.limit(MAX_VIEW_BYTES) * (1 + usize::from(following.has_rows))
+            {
                 cursor.give_up(Some(too_large()));
                 return Ok(());
             } else if count % ROWS_IN_A_TURN == 0 {
                 tokio::task::yield_now().await;
             }
         }
-        sinks.bytes.fetch_add(rows.bytes(), Relaxed);
+        sinks.budget.add(rows.bytes());
         let step = match (std::mem::replace(&mut following.has_rows, true), reading) {
             (false, Reading::AsDefined) => Some(Step::Rows(rows)),
             (false, Reading::Skipping) => Some(Step::GoodRows(rows)),

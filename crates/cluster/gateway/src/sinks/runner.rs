@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use skewproof_control::Version;
+use skewproof_input::Receipt;
 use skewproof_net::lock;
 use skewproof_query::Sink;
-use tokio::sync::Notify;
+use tokio::sync::{MutexGuard, Notify};
 use tokio::time::{sleep, timeout};
 
 use super::courier::{Attempt, Courier};
@@ -28,6 +29,7 @@ const FIRST_PAUSE: Duration = Duration::from_millis(50);
 const LONGEST_READING_PAUSE: Duration = Duration::from_secs(10);
 /// A sink is failing while its receiver has taken longer than this over some changes.
 const OVERDUE: Duration = Duration::from_secs(10);
+const RETRY_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Progress is saved at most this often. What was delivered since is repeated after a failure.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -37,9 +39,12 @@ pub struct Runner {
     /// As it is now.
     defined: Mutex<Arc<Sink>>,
     state: Mutex<State>,
+    /// Held from making records for the journal until it has them.
+    turn: tokio::sync::Mutex<()>,
     /// Each wakes one of its loops.
     to_save: Notify,
     to_deliver: Notify,
+    to_retry: Notify,
     to_report: Notify,
     altered: Notify,
 }
@@ -73,13 +78,15 @@ fn without_known_failures(steps: &Steps, mut known: Option<Arc<str>>) -> (Steps,
 
 impl Runner {
     pub fn new(sink: Arc<Sink>) -> Self {
-        let (state, to_save, to_deliver, to_report, altered) = Default::default();
+        let (state, turn, to_save, to_deliver, to_retry, to_report, altered) = Default::default();
         Self {
             defined: Mutex::new(sink.clone()),
             sink,
             state,
+            turn,
             to_save,
             to_deliver,
+            to_retry,
             to_report,
             altered,
         }
@@ -113,7 +120,8 @@ impl Runner {
             backlog: state.journal.backlog(),
             gateway: Some(client.0.endpoint.node().name.to_string()),
             error: (state.receiver_error.clone().or(state.view_error.clone()))
-                .or(state.failure.as_deref().map(String::from)),
+                .or(state.failure.as_deref().map(String::from))
+                .or_else(|| state.journal.aside.error()),
             gaps: state.journal.gaps,
             ..SinkProgress::default()
         }
@@ -153,15 +161,14 @@ impl Runner {
             ensure!(number == journal.numbers.end, "the journal lacks a record");
             journal.push(serde_json::from_str(&body)?);
         }
-        // The gaps that stood in for refused changes have no records.
-        journal.gaps = journal.gaps.max(progress.gaps);
         // The journal may have only a part of its last version.
         let next = next.max(journal.version);
         lock(&self.state).journal = journal;
         tokio::select! {
             biased;
             failure = self.save(sinks, next) => failure,
-            never = self.deliver(sinks) => Ok(never),
+            failure = self.retry(sinks) => failure,
+            failure = self.deliver(sinks) => failure,
             never = self.report(sinks) => Ok(never),
         }
     }
@@ -172,12 +179,14 @@ impl Runner {
         loop {
             let Break { version, error } = self.follow(sinks, next).await?;
             if !lock(&self.state).is_in_gap {
+                let turn = self.turn.lock().await;
                 let gap = lock(&self.state).journal.records_for(
                     &vec![(version, Step::Gap.into())],
                     0,
                     sinks.now_ms(),
                 );
-                self.append(sinks, gap.unwrap_or_default()).await?;
+                self.append_visibly(sinks, turn, gap.unwrap_or_default())
+                    .await?;
                 (lock(&self.state).is_in_gap, pause) = (true, FIRST_PAUSE);
             }
             lock(&self.state).view_error = error;
@@ -186,7 +195,7 @@ impl Runner {
             pause = LONGEST_READING_PAUSE.min(2 * pause);
             while !lock(&self.state)
                 .journal
-                .has_much_room(sinks.limit(BACKLOG_BYTES))
+                .has_much_room(sinks.budget.limit(BACKLOG_BYTES))
             {
                 self.to_save.notified().await;
             }
@@ -210,24 +219,25 @@ impl Runner {
                 tokio::select! {
                     biased;
                     () = feed.news.notified() => {}
-                    () = self.to_save.notified() => self.check_journal_end()?,
+                    () = self.to_save.notified() => self.check_journal_end().await?,
                 }
                 continue;
             };
+            let turn = self.turn.lock().await;
             let records = {
                 let mut state = lock(&self.state);
-                if state.journal.is_full(sinks.limit(BACKLOG_BYTES)) {
+                if state.journal.is_full(sinks.budget.limit(BACKLOG_BYTES)) {
                     return Ok(Break {
                         version,
                         error: None,
                     });
                 }
                 let (news, failure) = without_known_failures(&steps, state.failure.clone());
-                let Some(records) =
-                    state
-                        .journal
-                        .records_for(&news, sinks.limit(MAX_VIEW_BYTES), sinks.now_ms())
-                else {
+                let Some(records) = state.journal.records_for(
+                    &news,
+                    sinks.budget.limit(MAX_VIEW_BYTES),
+                    sinks.now_ms(),
+                ) else {
                     let error = Some(too_large());
                     return Ok(Break { version, error });
                 };
@@ -238,12 +248,14 @@ impl Runner {
                 state.failure = failure;
                 records
             };
-            self.append(sinks, records).await?;
+            self.append_visibly(sinks, turn, records).await?;
             feed.pop(&steps);
         }
     }
 
-    fn check_journal_end(&self) -> Result<()> {
+    async fn check_journal_end(&self) -> Result<()> {
+        // The end that was seen may be that of a record which is just being saved here.
+        let _turn = self.turn.lock().await;
         let state = lock(&self.state);
         let is_own = state.known_records <= state.journal.numbers.end;
         ensure!(is_own, "another gateway has added to the journal");
@@ -251,7 +263,25 @@ impl Runner {
     }
 
     /// Returns once the records are in a version, so that any backup which is taken later has them.
-    async fn append(&self, sinks: &Sinks, records: Vec<Record>) -> Result<()> {
+    async fn append_visibly(
+        &self,
+        sinks: &Sinks,
+        turn: MutexGuard<'_, ()>,
+        records: Vec<Record>,
+    ) -> Result<()> {
+        if let Some(receipt) = self.append(sinks, turn, records).await? {
+            sinks.client.until_visible(receipt).await?;
+        }
+        Ok(())
+    }
+
+    /// Saves records that were made in this `_turn`, and returns the receipt of the last.
+    async fn append(
+        &self,
+        sinks: &Sinks,
+        _turn: MutexGuard<'_, ()>,
+        records: Vec<Record>,
+    ) -> Result<Option<Receipt>> {
         let (client, mut last) = (&sinks.client, None);
         for record in records {
             let (number, body) = (
@@ -266,54 +296,85 @@ impl Runner {
             self.to_report.notify_one();
             last = Some(receipt);
         }
-        if let Some(receipt) = last {
-            client.until_visible(receipt).await?;
+        Ok(last)
+    }
+
+    /// Puts the changes that were set aside in the backlog again, as they fall due.
+    async fn retry(&self, sinks: &Sinks) -> Result<Infallible> {
+        loop {
+            let turn = self.turn.lock().await;
+            let (records, is_idle) = {
+                let (journal, now_ms) = (&mut lock(&self.state).journal, sinks.now_ms());
+                (journal.aside).trim(sinks.budget.limit(BACKLOG_BYTES), now_ms);
+                (
+                    journal.records_for_retries(now_ms),
+                    journal.aside.bytes() == 0,
+                )
+            };
+            let pause = if records.is_empty() {
+                RETRY_CHECK_INTERVAL
+            } else {
+                FIRST_PAUSE
+            };
+            self.append(sinks, turn, records).await?;
+            match is_idle {
+                true => self.to_retry.notified().await,
+                false => sleep(pause).await,
+            }
         }
-        Ok(())
     }
 
     /// Delivers as the sink is defined now, and starts again whenever that changes.
-    async fn deliver(&self, sinks: &Sinks) -> Infallible {
+    async fn deliver(&self, sinks: &Sinks) -> Result<Infallible> {
         loop {
             let sink = lock(&self.defined).clone();
-            tokio::select! {
-                biased;
-                () = self.altered.notified() => {}
-                never = self.deliver_to(sinks, &sink), if !sink.is_paused => return never,
+            let mut courier = Courier::new(&*sinks.receivers, &sink);
+            loop {
+                let error = tokio::select! {
+                    biased;
+                    () = self.altered.notified() => break,
+                    error = self.deliver_to(sinks, &sink, &mut courier), if !sink.is_paused => error,
+                };
+                // This must not be cancelled, or the change might be sent both now and later.
+                let turn = self.turn.lock().await;
+                let record = (lock(&self.state).journal).record_for_refusal(error, sinks.now_ms());
+                self.append(sinks, turn, Vec::from_iter(record)).await?;
+                self.to_retry.notify_one();
             }
             self.note_receiver(None);
         }
     }
 
-    async fn deliver_to(&self, sinks: &Sinks, sink: &Sink) -> Infallible {
-        let mut courier = Courier::new(&*sinks.receivers, sink);
+    /// Returns why the next change is to be set aside, once one is.
+    async fn deliver_to(&self, sinks: &Sinks, sink: &Sink, courier: &mut Courier<'_>) -> Arc<str> {
         let mut is_placed = sink.partition.is_some();
         loop {
             let undelivered = lock(&self.state).journal.undelivered(courier.max_bytes());
-            let Some((cluster, changes)) = undelivered else {
-                courier.note_caught_up();
-                self.to_deliver.notified().await;
-                continue;
+            let delivery = match undelivered {
+                Some(Ok(delivery)) => delivery,
+                Some(Err(error)) => return error,
+                None => {
+                    self.to_deliver.notified().await;
+                    continue;
+                }
             };
-            let id = format!("{cluster:08x}-{}", sink.id);
+            let id = format!("{:08x}-{}", delivery.cluster, sink.id);
             let sending = async {
                 match is_placed {
                     false if let Err(error) = sinks.place_in_topic(sink).await => {
-                        courier.put_off(&error)
+                        courier.put_off(&error.into())
                     }
-                    _ => courier.deliver(&id, &changes).await,
+                    _ => courier.deliver(&id, &delivery).await,
                 }
             };
             match self.watch(sending).await {
-                Attempt::Confirmed { changes, gaps } => {
-                    let mut state = lock(&self.state);
-                    state.journal.confirm(changes);
-                    state.journal.gaps += gaps;
-                    drop(state);
+                Attempt::Confirmed(changes) => {
+                    lock(&self.state).journal.confirm(changes);
                     self.note_receiver(None);
                     self.to_save.notify_one();
                     is_placed = true;
                 }
+                Attempt::Refused(why) => return why.into(),
                 Attempt::Failed { why, pause } => {
                     self.note_receiver(Some(why));
                     // The topic may have been made again, with fewer partitions.
