@@ -4,6 +4,7 @@ import json
 import threading
 from collections import Counter
 from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 
 import pytest
@@ -83,13 +84,19 @@ class Webhook(Received):
         self.options = f"WITH (webhook = '{self.base}/hooks/secret')"
 
 
-@pytest.fixture
-def webhook() -> Iterator[Webhook]:
+@contextmanager
+def serving() -> Iterator[Webhook]:
     running = Webhook()
     threading.Thread(target=running.server.serve_forever, daemon=True).start()
     with running.server:
         yield running
         running.server.shutdown()
+
+
+@pytest.fixture
+def webhook() -> Iterator[Webhook]:
+    with serving() as running:
+        yield running
 
 
 def flash(cluster: Cluster, key: int, gateway: int = 0) -> list[tuple]:

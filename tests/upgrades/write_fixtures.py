@@ -11,19 +11,23 @@
 | doubles | embedded | a folder | It has only the views of `stored_doubles.py`, and their input is trimmed. |
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 | plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
+| sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
 
+import os
 import sys
 import tempfile
 from contextlib import ExitStack
 from pathlib import Path
+from unittest import mock
 
-from support import stored_doubles, stored_frozen, stored_plans, stored_topics, stored_work
+from support import stored_doubles, stored_frozen, stored_plans, stored_sinks, stored_topics, stored_work
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack
 from support.harness import Cluster, Kafka, eventually
+from support.receivers import serving
 
-KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans"]
+KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans", "sinks"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
 ENTRIES_TO_TRIM = 6500
 
@@ -93,7 +97,13 @@ def write(kind: str, directory: Path) -> Facts:
             kafka = running.enter_context(Kafka(directory / "kafka"))
             running.callback(kafka.script, "stop")
             flags += ["--checkpoints", directory / "cluster/checkpoints", "--checkpoints-durable"]
+        if kind == "sinks":
+            webhook = running.enter_context(serving())
+            running.enter_context(mock.patch.dict(os.environ, stored_sinks.environment(webhook)))
         cluster = running.enter_context(Cluster(directory / "cluster", *flags, workers=3, kafka=kafka))
+        if kind == "sinks" and kafka:
+            stored_sinks.fill(cluster, kafka, webhook)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
         return fill(cluster, kafka, is_long=kind != "short")
 
 
