@@ -165,7 +165,8 @@ impl<'a> Courier<'a> {
             let waited = (self.refused_since.get_or_insert_with(Instant::now)).elapsed();
             let streak = self.streak.filter(|(_, last)| last.elapsed() < CALM);
             let streak = streak.map_or(0, |(count, _)| count);
-            let may_wait = delivery.is_alone || waited + FIRST_PAUSE < patience / 2u32.saturating_pow(streak);
+            let may_wait =
+                delivery.is_alone || waited + FIRST_PAUSE < patience / 2u32.saturating_pow(streak);
             if is_well {
                 self.streak = Some((streak.saturating_add(1), Instant::now()));
             }
