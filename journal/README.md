@@ -359,6 +359,7 @@ These twelve explain most of the design. Read them in this order.
 - [A subscriber to `skewproof.producers` missed changes](bug-missed-progress.md)
 - [An UPDATE of a table's key destroyed rows](bug-moved-keys.md)
 - [Concurrent updates lost acknowledged writes](bug-lost-updates.md)
+- [Writes that mixed two moments](bug-writes-of-two-moments.md)
 - [A transaction's names came to mean something else](bug-transactions-beside-alter.md)
 - [Statements that had been given up took effect later](bug-abandoned-commits.md)
 - [A dropped column shifted a plain view's values](bug-shifted-aliases.md)

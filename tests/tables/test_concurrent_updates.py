@@ -44,6 +44,14 @@ def test_a_row_that_changed_after_a_held_version_fails_the_commit(cluster: Clust
             session.execute("UPDATE t SET a = 1 WHERE k = 0; COMMIT")
 
 
+def test_a_repeatable_transaction_that_writes_first_deletes_no_later_row(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; UPDATE t SET a = 1")
+        cluster.sql("INSERT INTO t VALUES (2, 0, 0)", gateway=1)
+        session.execute("DELETE FROM t WHERE k > 0; COMMIT")
+    assert cluster.sql("SELECT * FROM t ORDER BY k") == [(0, 1, 0), (2, 0, 0)]
+
+
 def test_changes_to_other_rows_fail_no_commit(cluster: Cluster) -> None:
     with cluster.connect() as session:
         session.execute("BEGIN; INSERT INTO t VALUES (2, 0, 0); UPDATE t SET a = a + 1 WHERE k <> 1")
@@ -167,3 +175,69 @@ def test_a_serializable_pipeline_updates_the_version_that_it_read(cluster: Clust
         results = [*iter(wire.get_result, None), *iter(wire.get_result, None)]
         assert [result.error_field(pq.DiagnosticField.SQLSTATE) for result in results] == [None, b"40001"]
     assert cluster.sql("SELECT DISTINCT a FROM t") == [(100,)]
+
+
+def test_a_begin_within_a_serializable_string_keeps_its_version(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("SET default_transaction_isolation = 'serializable'")
+        session.execute("UPDATE t SET a = 1; BEGIN")
+        cluster.sql("INSERT INTO t VALUES (2, 0, 0)", gateway=1)
+        session.execute("DELETE FROM t WHERE k > 0; COMMIT")
+    assert cluster.sql("SELECT * FROM t ORDER BY k") == [(0, 1, 0), (2, 0, 0)]
+
+
+@pytest.mark.parametrize("emptying", ["TRUNCATE t", "DELETE FROM t"])
+@pytest.mark.parametrize("starts_empty", [False, True])
+def test_two_reloads_do_not_mix(cluster: Cluster, emptying: str, starts_empty: bool) -> None:
+    if starts_empty:
+        cluster.sql("TRUNCATE t")
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; {emptying}; INSERT INTO t VALUES (5, 0, 0)")
+        cluster.sql(f"{emptying}; INSERT INTO t VALUES (6, 0, 0)", gateway=1)
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("COMMIT")
+    assert cluster.sql("SELECT k FROM t") == [(6,)]
+
+
+def test_a_row_does_not_escape_truncation_by_moving(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN; TRUNCATE t")
+        cluster.sql("UPDATE t SET k = k + 10", gateway=1)
+        with pytest.raises(errors.SerializationFailure):
+            session.execute("COMMIT")
+
+
+def test_an_insert_counts_as_later_than_an_open_truncation(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN; TRUNCATE t")
+        cluster.sql("INSERT INTO t VALUES (7, 0, 0)", gateway=1)
+        session.execute("COMMIT")
+    assert cluster.sql("SELECT k FROM t") == [(7,)]
+
+
+def test_a_truncation_empties_the_version_that_its_transaction_holds(cluster: Cluster) -> None:
+    with cluster.connect() as session:
+        session.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM t")
+        cluster.sql("DELETE FROM t WHERE k = 0", gateway=1)
+        session.execute("TRUNCATE t")
+        assert session.execute("SELECT * FROM t").fetchall() == []
+        session.execute("ROLLBACK")
+
+
+def test_a_lone_truncation_leaves_no_row_whose_version_is_being_raised(running: Cluster) -> None:
+    running.sql(VERSIONED.replace("@", "raised"))
+    with ThreadPoolExecutor(1) as pool:
+        for n in range(1, 10):
+            running.sql(f"INSERT INTO raised VALUES (1, 0, {10 * n})")
+            raising = pool.submit(running.sql, RAISE.replace("@", "raised"), gateway=1)
+            running.sql("TRUNCATE raised")
+            raising.result()
+            assert running.sql("SELECT * FROM raised") == []
+
+
+def test_a_reload_that_would_lose_to_an_earlier_deletion_is_refused(running: Cluster) -> None:
+    running.sql(VERSIONED.replace("@", "buried"))
+    running.sql("TRUNCATE buried; INSERT INTO buried VALUES (2, 0, 2)")
+    with pytest.raises(errors.FeatureNotSupported, match="stay deleted"):
+        running.sql("TRUNCATE buried; INSERT INTO buried VALUES (1, 0, 1), (3, 0, 1)")
+    assert running.sql("SELECT k FROM buried") == [(2,)]

@@ -235,3 +235,25 @@ def test_a_producer_does_not_overtake_a_commit_that_was_cancelled(cluster: Clust
         sending.result()
         session.execute("INSERT INTO raced VALUES (2, 'last')")
     assert cluster.sql("SELECT v FROM raced WHERE k = 1") == [("newer",)]
+
+
+def test_an_update_beside_a_passing_column_leaves_no_old_row(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE passed (k INT, v INT); INSERT INTO passed SELECT generate_series(0, 7), 0")
+    slow = "(SELECT count(*) FROM generate_series(1, 150000) n WHERE md5(n::text) > '') > 0"
+
+    def alter() -> None:
+        for _ in range(20):
+            cluster.sql("ALTER TABLE passed ADD passing INT")
+            cluster.sql("ALTER TABLE passed DROP passing")
+
+    def update(key: int) -> None:
+        with cluster.connect() as session:
+            while not altering.done():
+                with suppress(errors.SerializationFailure):
+                    session.execute(f"UPDATE passed SET v = v + 1 WHERE k = {key} AND {slow}")
+
+    with ThreadPoolExecutor(9) as pool:
+        altering = pool.submit(alter)
+        list(pool.map(update, range(8)))
+        altering.result()
+    assert cluster.sql("SELECT k FROM passed ORDER BY k") == [(key,) for key in range(8)]

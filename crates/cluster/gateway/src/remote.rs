@@ -123,6 +123,15 @@ impl<'a> Remote<'a> {
         Ok(progress)
     }
 
+    /// The progress of every producer within one partition.
+    pub async fn progress_in(self, partition: u32) -> Result<Vec<Progress>, Unavailable> {
+        let question = InputQuestion::Producers { since: None };
+        match self.ask_router(partition, question).await? {
+            Reply::Producers(progress) => Ok(progress),
+            reply => Err(Unavailable(reply.into_error())),
+        }
+    }
+
     /// The counts of each stream that the version holds any input for, by its id.
     pub async fn tallies(self) -> Result<BTreeMap<u64, Tally>, Unavailable> {
         let mut tallies = BTreeMap::<_, Tally>::new();

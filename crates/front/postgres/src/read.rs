@@ -8,7 +8,7 @@ use futures::future::OptionFuture;
 use skewproof_execute::Held;
 use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot, Unfinished};
 use skewproof_query::plan::{Environment, Query, Source};
-use skewproof_query::{Column, Row, SqlError, Stream, Type};
+use skewproof_query::{Catalog, Column, Row, SqlError, Stream, Type};
 use skewproof_serve::{has_threshold, is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
@@ -114,11 +114,20 @@ impl Reading {
 
     /// [A number of a table's records](Snapshot::least_record_count) that every later read of this will hold.
     pub async fn least_record_count(&self, table: &Stream) -> Result<u64, SqlError> {
-        let snapshot = match self.is_fixed() {
-            true => self.snapshot().await?.clone(),
-            false => self.client.snapshot().await?,
-        };
-        Ok(snapshot.least_record_count(table).await)
+        Ok(self.no_later().await?.least_record_count(table).await)
+    }
+
+    /// The same for the records of its guarded commits.
+    pub async fn guarded_record_count(&self, table: &Stream) -> Result<u64, SqlError> {
+        self.no_later().await?.guarded_record_count(table).await
+    }
+
+    /// A version that is no later than any which this will read.
+    async fn no_later(&self) -> Result<Snapshot, SqlError> {
+        match self.is_fixed() {
+            true => self.snapshot().await.cloned(),
+            false => self.client.snapshot().await,
+        }
     }
 
     /// Whether it is that of a whole transaction.
@@ -137,24 +146,24 @@ impl Reading {
         settings: &Settings,
         engine: &Engine,
     ) -> Result<ResultSet, SqlError> {
-        (self.select_noting(query, settings, engine, Flows::Never, |_| {})).await
+        (self.select_noting(query, settings, engine, Flows::Never, |_, _| Ok(()))).await
     }
 
-    /// The same, but `note` is first shown the plan, and many rows may come as a flow.
+    /// The same, but `note` is first shown the plan and its catalog, and many rows may come as a flow.
     pub async fn select_noting(
         &self,
         query: &ast::Query,
         settings: &Settings,
         engine: &Engine,
         flows: Flows,
-        note: impl FnOnce(&Query),
+        note: impl FnOnce(&Query, Option<&Catalog>) -> Result<(), SqlError>,
     ) -> Result<ResultSet, SqlError> {
         let mut context = Context::new(settings, self.started);
         let plan = (self.bind(&mut context, |context| {
             skewproof_sql::plan_read(context, query)
         }))
         .await??;
-        note(&plan);
+        note(&plan, context.catalog.as_deref())?;
         self.answer(planned(plan, &context), context, engine, flows)
             .await
     }

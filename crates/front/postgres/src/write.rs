@@ -7,7 +7,7 @@ use arrow::array::RecordBatch;
 use skewproof_gateway::{Changes, Draft, RowsRead, Writer};
 use skewproof_input::batch_bytes;
 use skewproof_query::plan::{Query, Source};
-use skewproof_query::{Column, Row, SqlError, Stream, Type};
+use skewproof_query::{Catalog, Column, Row, SqlError, Stream, Type};
 use skewproof_sql::{MAX_WRITTEN_BYTES, Write, ast, copy_target, insert_rows, too_much_written};
 
 use crate::ResultSet;
@@ -68,12 +68,18 @@ pub(crate) async fn run(
             writer.add(&batches)?;
             return outcome(statement, &write, &batches, count);
         };
-        if reading.version().is_some() {
+        if reading.is_held() {
             Box::pin(writer.check_unaltered_since(reading.snapshot().await?)).await?;
         }
         let is_guarded = write.depends_on_rows(reading.is_held() || may_have_copied);
+        // A DELETE that is checked row by row leaves the rows that others add, as in PostgreSQL.
+        let is_emptying = write.empties() && !is_guarded;
         let since = match is_guarded && !draft.is_new_stream(&write.stream) {
             true => Some(Box::pin(reading.least_record_count(&write.stream)).await?),
+            false => None,
+        };
+        let guarded = match is_emptying && !draft.is_new_stream(&write.stream) {
+            true => Some(Box::pin(reading.guarded_record_count(&write.stream)).await?),
             false => None,
         };
         let made = make(
@@ -95,6 +101,7 @@ pub(crate) async fn run(
             (_, Some(since)) => writer.replace(&made.batches, since, made.read)?,
             _ => writer.overwrite(&made.batches)?,
         }
+        (guarded.iter()).try_for_each(|it| writer.note_emptied(*it))?;
         return outcome(statement, &write, &made.batches, made.count);
     }
 }
@@ -109,7 +116,7 @@ async fn make(
 ) -> Result<Made, SqlError> {
     let mut tries_left = TRIES;
     let mut made = loop {
-        let note = |plan: &Query| {
+        let note = |plan: &Query, catalog: Option<&Catalog>| {
             for source in plan.sources() {
                 match source {
                     Source::View(rows) => writer.note_read(draft, &rows.view),
@@ -117,6 +124,7 @@ async fn make(
                     Source::Table(_) => {}
                 }
             }
+            catalog.map_or(Ok(()), |it| writer.note_binding(it))
         };
         let flows = match write.takes_parts() {
             true => Flows::IfPossible,

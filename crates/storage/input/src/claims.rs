@@ -55,6 +55,8 @@ pub(crate) struct Moment {
     pub table: u64,
     /// How many of the table's records come before it.
     pub records: u64,
+    /// How many of those were guarded.
+    pub guarded: u64,
     pub time_micros: i64,
 }
 
@@ -80,7 +82,8 @@ impl Claims {
     /// Acts on a guard, and returns its verdict if it gets one of its own.
     pub(crate) fn judge(&mut self, guard: &Guard, at: Moment) -> Option<Verdict> {
         match *guard {
-            Guard::Commit { since, claim } => {
+            Guard::Emptying { guarded, .. } if guarded != at.guarded => Some(Verdict::InDoubt),
+            Guard::Commit { since, claim } | Guard::Emptying { since, claim, .. } => {
                 let own = claim.and_then(|(id, _)| self.find(id));
                 let is_intact = (own.map(|own| &self.open[own]))
                     .is_some_and(|it| it.is_intact && claim == Some((it.claim.id, it.round)));

@@ -29,6 +29,16 @@ pub enum Guard {
     Release(u64),
     /// Makes every later entry with this one's id a repeat. It has no records.
     Void,
+    /// Like [`Self::Commit`], for a transaction that has emptied the table. Puts may have come since, and
+    /// count as later than it. Another guarded commit may have moved a row or added its own, and so may not.
+    Emptying {
+        /// How many guarded records the table had when it was emptied.
+        guarded: u64,
+        /// As in [`Self::Commit`].
+        since: u64,
+        /// As in [`Self::Commit`].
+        claim: Option<(u64, u32)>,
+    },
 }
 
 /// Asks readers to notice records of some keys, and to have other commits of those keys wait.

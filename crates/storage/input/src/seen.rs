@@ -189,6 +189,7 @@ impl StreamSeen {
                 let moment = Moment {
                     table: section.stream,
                     records: self.tally.records.total(),
+                    guarded: (self.producers.get(&Producer::ALL)).map_or(0, |it| it.numbers.next),
                     time_micros,
                 };
                 let verdict = claims.judge(guard, moment);

@@ -3,20 +3,23 @@
 //! The transaction keeps a hash of each row that it changed, as it read it. Routers discard its commit if
 //! those rows *may* have changed. The gateway then claims their keys (see `turns.rs`) and reads them again.
 //! If they are the same it sends the commit again, and otherwise the transaction fails with `40001`.
+//!
+//! A statement that empties a table cannot name the rows that others will move or add. So its transaction
+//! fails if any other guarded commit has entered that table since.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::RecordBatch;
+use arrow::array::{Array, AsArray, RecordBatch};
 use skewproof_control::timing;
 use skewproof_input::{Claim, key_hashes};
 use skewproof_query::{Row, Selection, SqlError, Stream, Table, Value};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
 
-use super::written::Written;
+use super::written::{Written, stays_deleted};
 use super::{OwnRows, unsaved};
 use crate::{Client, Snapshot};
 
@@ -90,11 +93,21 @@ impl Basis {
     }
 }
 
+/// When a transaction first emptied a table.
+#[derive(Clone, Copy)]
+pub(super) struct Emptied {
+    /// How many guarded records the table then had.
+    pub guarded: u64,
+    /// How many records the transaction had for it afterwards.
+    pub records: usize,
+}
+
 /// What must still be true of a table when a transaction's records enter it.
 pub(super) struct Condition {
     pub stream: Arc<Stream>,
     /// The table had at least this many records when any of the rows was read.
     pub since: u64,
+    pub emptied: Option<Emptied>,
     /// The columns of a record that identify its row.
     key: Vec<usize>,
     batches: Vec<RecordBatch>,
@@ -117,8 +130,11 @@ impl Condition {
     /// `None` if the records depend on no stored row.
     pub fn of(written: &Written) -> Option<Self> {
         let table = (written.stream.table.as_ref()).filter(|_| written.has_records())?;
+        let since = written.bases.iter().map(|it| it.since).min();
+        let emptied = written.extent.emptied;
         Some(Self {
-            since: written.bases.iter().map(|it| it.since).min()?,
+            since: since.or(emptied.map(|_| u64::MAX))?,
+            emptied,
             stream: written.stream.clone(),
             key: match table.key.is_empty() {
                 true => vec![table.deleted_column() + 1],
@@ -137,7 +153,8 @@ impl Condition {
             id,
             since: self.since,
             key_slots: self.key.iter().map(|at| self.stream.slot(*at)).collect(),
-            keys: (keys.len() <= Claim::MAX_KEYS).then(|| keys.iter().copied().collect()),
+            keys: (keys.len() <= Claim::MAX_KEYS && self.emptied.is_none())
+                .then(|| keys.iter().copied().collect()),
         }
     }
 
@@ -213,6 +230,12 @@ impl Condition {
     }
 
     async fn holds_at(&self, snapshot: &Snapshot) -> Result<bool, SqlError> {
+        if let Some(emptied) = self.emptied {
+            if snapshot.guarded_record_count(&self.stream).await? != emptied.guarded {
+                return Ok(false);
+            }
+            self.check_reloaded(snapshot, emptied.records).await?;
+        }
         let is_dependent = &self.dependents().await.is_dependent;
         let (mut expected, mut first) = (Vec::new(), 0);
         for batch in &self.batches {
@@ -231,6 +254,43 @@ impl Condition {
             first += batch.num_rows();
         }
         self.finds(snapshot, expected).await
+    }
+
+    /// Fails if a put from record `first` on would lose to a version that the table remembers, since the
+    /// table would then hold only a part of the new load.
+    async fn check_reloaded(&self, snapshot: &Snapshot, first: usize) -> Result<(), SqlError> {
+        let (catalog, own) = (snapshot.catalog(), &self.stream);
+        let now = catalog.streams().find(|it| it.id == own.id);
+        let stored =
+            now.and_then(|it| Some((catalog.view(&it.name)?, it.table.as_ref()?.version?)));
+        let (Some((view, stored)), Some(version)) = (stored, self.version_column()) else {
+            return Ok(());
+        };
+        let rows = (self.batches.iter()).flat_map(|it| (0..it.num_rows()).map(move |at| (it, at)));
+        let mut greatest = BTreeMap::new();
+        for (batch, row) in rows.skip(first) {
+            let flags = batch.column(own.declared_columns().len()).as_boolean();
+            if flags.is_null(row) || !flags.value(row) {
+                let put = Value::from_array(batch.column(version), row);
+                let known = greatest
+                    .entry(self.key_of(batch, row))
+                    .or_insert(put.clone());
+                *known = put.max(known.clone());
+            }
+            tokio::task::consume_budget().await;
+        }
+        let (view, keys) = (view.with_deletions(), Vec::from_iter(greatest.keys()));
+        for keys in keys.chunks(KEYS_AT_ONCE) {
+            for lookup in Vec::from_iter(Selection::lookups(&view, keys, &[stored])) {
+                for mut key in snapshot.select(&lookup).await? {
+                    let stored = key.pop();
+                    if greatest.get(&key) <= stored.as_ref() {
+                        return Err(stays_deleted(own, version));
+                    }
+                }
+            }
+        }
+        Ok(())
     }
 
     /// Whether each key has a row with that hash, or has none where none is expected.

@@ -7,12 +7,14 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use skewproof_follower::home_of;
 use skewproof_input::{Claim, Guard, Producer, Receipt, Records, Refusal, Saving, Verdict};
 use skewproof_query::{SqlError, Stream};
+use skewproof_serve::ReadError;
 use tokio::time::{Instant, sleep};
 
-use super::conflicts::{Condition, conflict};
+use super::conflicts::{Condition, Emptied, conflict};
 use super::unsaved;
 use crate::{Client, Snapshot, unavailable};
 
@@ -86,9 +88,15 @@ impl Turns {
         {
             self.claims.remove(&table);
         }
-        Guard::Commit {
-            since: condition.since,
-            claim: self.claims.get(&table).map(|it| (it.claim.id, it.round)),
+        let since = condition.since;
+        let claim = self.claims.get(&table).map(|it| (it.claim.id, it.round));
+        match condition.emptied {
+            Some(Emptied { guarded, .. }) => Guard::Emptying {
+                guarded,
+                since,
+                claim,
+            },
+            None => Guard::Commit { since, claim },
         }
     }
 
@@ -122,15 +130,15 @@ impl Turns {
             let answer = turn.renew().await;
             self.deadline.get_or_insert(Instant::now() + MAX_CONTENDING);
             match answer {
-                Some((_, Verdict::Unchanged)) if condition.version_column().is_none() => {
-                    return Ok(());
-                }
-                Some((_, Verdict::Unchanged)) => return condition.check(client).await,
-                Some((receipt, Verdict::InDoubt)) => {
+                Some((_, Verdict::Behind)) => {}
+                Some((receipt, verdict))
+                    if verdict == Verdict::InDoubt || condition.emptied.is_some() =>
+                {
                     client.until_visible(receipt).await.map_err(unsaved)?;
                     return condition.check(client).await;
                 }
-                Some((_, Verdict::Behind)) => {}
+                Some(_) if condition.version_column().is_none() => return Ok(()),
+                Some(_) => return condition.check(client).await,
                 // While the log does not answer, this fails as soon as any other statement.
                 None => drop(client.fresh_state().await.map_err(unsaved)?),
             }
@@ -160,6 +168,22 @@ impl Client {
 }
 
 impl Snapshot {
+    /// How many records of guarded commits this version holds for a table.
+    pub async fn guarded_record_count(&self, table: &Stream) -> Result<u64, SqlError> {
+        let (partition, remote) = (
+            self.client.guarded_home(table),
+            self.client.remote(&self.pin),
+        );
+        let ask = || {
+            remote
+                .progress_in(partition)
+                .map_err(ReadError::Unavailable)
+        };
+        let mut producers = self.with_retries(ask).await?.into_iter();
+        let own = producers.find(|it| it.stream == table.id && it.producer == Producer::ALL);
+        Ok(own.map_or(0, |it| it.next_sequence))
+    }
+
     /// How many records this version holds in the partition of a table's guarded commits. It is 0 if the
     /// router does not say, which only makes a commit read its rows again.
     pub async fn least_record_count(&self, table: &Stream) -> u64 {

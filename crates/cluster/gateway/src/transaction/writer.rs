@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use skewproof_query::{Catalog, SqlError, Stream, View};
 use skewproof_serve::Account;
 
-use super::conflicts::{Basis, RowsRead};
+use super::conflicts::{Basis, Emptied, RowsRead};
 use super::draft::id_of;
 use super::written::{Place, Source, Written};
 use super::{Changes, Draft, altered_meanwhile, unsaved};
@@ -25,6 +25,7 @@ pub struct Writer {
     read: BTreeSet<String>,
     /// The cluster's catalog when the statement began.
     base: Arc<Catalog>,
+    is_misbound: bool,
 }
 
 impl Changes {
@@ -33,7 +34,12 @@ impl Changes {
         let mut held = self.held()?;
         let fresh = Written::new(stream.clone(), draft.is_new_stream(stream));
         match held.written_to(&stream.name) {
-            Some(earlier) if earlier.extent.records == 0 => *earlier = fresh,
+            Some(earlier) if earlier.extent.records == 0 => {
+                let is_same = earlier.stream.id == stream.id;
+                let emptied = earlier.extent.emptied.filter(|_| is_same);
+                *earlier = fresh;
+                earlier.extent.emptied = emptied;
+            }
             Some(earlier) => {
                 earlier.unaltered_target(draft.catalog())?;
                 // IF NOT EXISTS may now have found another session's table, whose rows this statement can read.
@@ -48,6 +54,7 @@ impl Changes {
         held.writes += 1;
         Ok(Writer {
             place,
+            is_misbound: false,
             read: BTreeSet::new(),
             base: draft.base().clone(),
             changes: self.clone(),
@@ -78,9 +85,11 @@ impl Writer {
         }
     }
 
-    /// Fails if the stream is no longer as the statement found it. Its query was bound later, so its rows
-    /// may have other columns.
+    /// Fails if the stream is no longer as the statement found it, or was not when its query was bound.
     pub async fn check_unaltered(&self) -> Result<(), SqlError> {
+        if self.is_misbound {
+            return Err(altered_meanwhile(&self.stream.name));
+        }
         let draft = self.changes.draft_for_writing(&self.stream.name).await?;
         let mut held = self.changes.held()?;
         let written = held.written_to(&self.stream.name).ok_or_else(ended)?;
@@ -127,6 +136,26 @@ impl Writer {
         (written.bases)
             .extend((count > 0).then(|| Arc::new(Basis::new(end - count..end, since, rows))));
         Ok(())
+    }
+
+    /// Notes that the statement has deleted every row that the table had after so many `guarded` records.
+    pub fn note_emptied(&self, guarded: u64) -> Result<(), SqlError> {
+        let mut held = self.changes.held()?;
+        let extent = &mut held.written_to(&self.stream.name).ok_or_else(ended)?.extent;
+        let records = extent.records;
+        extent.emptied.get_or_insert(Emptied { guarded, records });
+        Ok(())
+    }
+
+    /// Notes the catalog in which the statement's query has been bound. Its rows are taken by position, so
+    /// this fails unless the stream has the same columns there.
+    pub fn note_binding(&mut self, catalog: &Catalog) -> Result<(), SqlError> {
+        let bound = catalog.stream(&self.stream.name);
+        self.is_misbound = bound.is_some_and(|it| it.schema() != self.stream.schema());
+        match self.is_misbound {
+            true => Err(altered_meanwhile(&self.stream.name)),
+            false => Ok(()),
+        }
     }
 
     fn append(&self, batches: &[RecordBatch], destroys_rows: bool) -> Result<(), SqlError> {

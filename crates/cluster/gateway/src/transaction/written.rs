@@ -15,7 +15,7 @@ use skewproof_input::{MAX_TOGETHER_BYTES, Producer, batch_bytes};
 use skewproof_query::{Catalog, Row, SqlError, Stream, Value};
 use skewproof_sql::{MAX_WRITTEN_BYTES, too_much_written};
 
-use super::conflicts::Basis;
+use super::conflicts::{Basis, Emptied};
 use super::{OwnRows, altered_meanwhile, unsaved};
 
 /// Batches are cut into slices of about this size, since readers take a large entry a few slices at a time.
@@ -60,6 +60,7 @@ pub(super) struct Extent {
     pub earlier_definitions: usize,
     /// The last statement that may have replaced or deleted a row.
     pub last_harm: Option<Place>,
+    pub emptied: Option<Emptied>,
     /// Whether a statement has read any of the records.
     pub is_read: bool,
     /// Whether the transaction has dropped the stream since.
@@ -167,12 +168,7 @@ impl Written {
                 if is_deletion == Some(true) {
                     deleted.insert(key, own);
                 } else if deleted.get(&key).is_some_and(|deletion| own <= *deletion) {
-                    let (name, column) = (&self.stream.name, &self.stream.columns[version].name);
-                    let why = format!(
-                        "a row of \"{name}\" was deleted and put back without raising its version \
-                         column \"{column}\", so it would stay deleted"
-                    );
-                    return Err(unsaved(SqlError::new("0A000", why)));
+                    return Err(unsaved(stays_deleted(&self.stream, version)));
                 }
                 tokio::task::consume_budget().await;
             }
@@ -290,6 +286,15 @@ impl Written {
     pub fn settled_batches(&self) -> Result<Vec<RecordBatch>, SqlError> {
         settle(&self.stream, self.batches.clone())
     }
+}
+
+pub(super) fn stays_deleted(table: &Stream, version: usize) -> SqlError {
+    let (name, column) = (&table.name, &table.columns[version].name);
+    let why = format!(
+        "a row of \"{name}\" was deleted and put back without raising its version column \
+         \"{column}\", so it would stay deleted"
+    );
+    SqlError::new("0A000", why)
 }
 
 /// Another session may have given another type to a column that `own` got by `ADD COLUMN IF NOT EXISTS`.

@@ -106,15 +106,14 @@ impl Session {
         }
         command.authorise(&self.rights)?;
         self.settings.search_path().check(&command)?;
-        self.implicit = match command {
-            _ if command.is_query() && self.transaction.is_none() => {
-                let defaults = Some(self.defaults()).filter(Transaction::is_repeatable);
-                self.implicit.take().or(defaults.map(|it| it.reading))
-            }
-            Command::Show(_) | Command::Set(..) | Command::Empty => self.implicit.take(),
-            Command::Write(_) => self.implicit.take().filter(|it| it.version().is_some()),
-            _ => None,
+        let may_read = match command {
+            Command::Write(_) => !self.is_alone(),
+            _ => command.is_query(),
         };
+        if may_read && self.transaction.is_none() && self.implicit.is_none() {
+            let defaults = Some(self.defaults()).filter(Transaction::is_repeatable);
+            self.implicit = defaults.map(|it| it.reading);
+        }
         // The future for any command is large, and moving it would be a good part of a small read.
         match (self.settings.statement_timeout(), command) {
             (Some(limit), command) => tokio::time::timeout(limit, Box::pin(self.run(command)))
@@ -262,8 +261,11 @@ impl Session {
     async fn write(&mut self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         let changes_rows = matches!(
             statement,
-            ast::Statement::Update(_) | ast::Statement::Delete(_)
+            ast::Statement::Update(_) | ast::Statement::Delete(_) | ast::Statement::Truncate(_)
         );
+        if self.is_alone() {
+            self.implicit.take_if(|it| it.version().is_none());
+        }
         if !changes_rows || !self.is_alone() || self.implicit.is_some() {
             return self.write_once(statement).await;
         }
@@ -285,17 +287,10 @@ impl Session {
 
     async fn write_once(&self, statement: &ast::Statement) -> Result<Outcome, SqlError> {
         self.allow_write()?;
-        // The client may have computed the new values from what it has read at its held version.
-        let is_held = self.held_version().is_some() || self.implicit.is_some();
-        let reading = || match statement {
-            ast::Statement::Insert(_) => self.reading(),
-            ast::Statement::Update(_) | ast::Statement::Delete(_) if is_held => self.reading(),
-            _ => self.newest_reading(),
-        };
         let writing = write::run(
             statement,
             self.changes(),
-            reading,
+            || self.reading(),
             &self.settings,
             &self.engine,
         );

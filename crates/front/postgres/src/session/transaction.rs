@@ -83,7 +83,10 @@ impl Session {
 
     /// As in PostgreSQL, the earlier statements of an implicit transaction become part of this one.
     pub(super) fn begin(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
-        let transaction = self.transaction.take().unwrap_or_else(|| self.defaults());
+        let mut transaction = self.transaction.take().unwrap_or_else(|| self.defaults());
+        if let Some(reading) = self.implicit.take() {
+            transaction.reading = reading;
+        }
         self.transaction.insert(transaction).adopt(modes)
     }
 
@@ -107,6 +110,7 @@ impl Session {
 
     /// Runs a COMMIT, and returns its tag. The transaction is over even if that fails.
     pub(super) async fn commit(&mut self) -> Result<&'static str, SqlError> {
+        self.implicit = None;
         if self.transaction.take().is_some_and(|it| it.failed) {
             return Ok(self.roll_back());
         }
@@ -121,7 +125,7 @@ impl Session {
 
     /// Runs a ROLLBACK, and returns its tag.
     pub(super) fn roll_back(&mut self) -> &'static str {
-        self.transaction = None;
+        (self.transaction, self.implicit) = (None, None);
         self.changes().roll_back();
         self.settings.roll_back();
         "ROLLBACK"

@@ -143,12 +143,16 @@ impl Write {
             Action::Insert(_) | Action::Truncate => false,
             Action::Update(_) => true,
             Action::Delete => {
-                let select = self.query.as_ref().and_then(|it| it.body.as_select());
-                let takes_all =
-                    select.is_some_and(|it| it.selection.is_none() && it.from.len() == 1);
-                !takes_all || !self.returning.is_empty() || has_versions || may_be_used
+                !self.empties() || !self.returning.is_empty() || has_versions || may_be_used
             }
         }
+    }
+
+    /// Whether it deletes every row of its table.
+    pub fn empties(&self) -> bool {
+        let select = self.query.as_ref().and_then(|it| it.body.as_select());
+        matches!(self.action, Action::Delete | Action::Truncate)
+            && select.is_some_and(|it| it.selection.is_none() && it.from.len() == 1)
     }
 
     /// The statement's tag, if it has affected `count` rows.
