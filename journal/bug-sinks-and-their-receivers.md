@@ -42,6 +42,10 @@ The journal records that a gap has taken the change's place, keeps the change, a
 | The waits halve. | A full wait for each change never catches up with a bad row that keeps changing. One shared wait punishes brief refusals. |
 | A row's later changes go aside too. | A removal that overtook its addition would leave an alert firing. |
 
+A table of ten rows was rewritten 30 to 40 times a second for 170 s, and a webhook in Python answered 500 to one key. The cluster was then killed, and the webhook mended.
+Every change arrived exactly once, the last of them 13 s later (91,870 changes in one run, and 125,650 in another).
+The sink got past 5 bad rows a second when it halved full batches, and 14 when it began again from 1 KiB. Those were single runs under load averages of about 240 and 80 to 150, so they show little about that change.
+
 ## Sinks that pushed each other into gaps
 
 Once a gateway's sinks held 1 GiB, every limit fell to 1 MiB, so sixteen large sinks put a pager with 2 MiB of rows in a gap. The large sinks now get equal shares.
@@ -49,5 +53,6 @@ A limit that does not depend on the other sinks at all would let their number en
 
 ## What remains
 
+- Bad rows that come faster than that delay the good ones, until the backlog is full. Each costs a search and two saved records.
 - A receiver in an outage may still take repeats, because it knows them from memory. Its changes are then set aside, and come late.
 - The receiver is not told when a view's failure ends.

@@ -65,6 +65,7 @@ fn ranges_get_their_records_back_when_every_clock_is_put_right() {
 fn sinks_deliver_every_version_whatever_fails() {
     let events = [
         "versions of sinks checked",
+        "sinks with late changes",
         "recoveries",
         "resyncs",
         "views replaced",

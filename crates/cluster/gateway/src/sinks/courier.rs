@@ -27,6 +27,8 @@ const BLIND_PATIENCE: Duration = Duration::from_secs(300);
 /// Each change that is set aside halves the patience, until none has been for this long. Otherwise a bad row
 /// that keeps changing would hold the others back without end.
 const CALM: Duration = Duration::from_secs(60);
+/// The next bad row is often near the last, and is found sooner from a small batch.
+const BYTES_AFTER_REFUSAL: usize = 1 << 10;
 
 /// Why a receiver has not confirmed some changes.
 #[derive(Debug)]
@@ -84,7 +86,10 @@ pub enum Attempt {
 pub struct Courier<'a> {
     receivers: &'a dyn Receivers,
     sink: &'a Sink,
+    /// What the receiver is thought to take.
     max_bytes: usize,
+    /// It is small after a change has been set aside, and grows by what is delivered.
+    window_bytes: usize,
     pause: Duration,
     /// The next so many changes have failed together. It is 0 if none have.
     suspects: usize,
@@ -104,6 +109,7 @@ impl<'a> Courier<'a> {
             receivers,
             sink,
             max_bytes: BATCH_BYTES,
+            window_bytes: BATCH_BYTES,
             pause: FIRST_PAUSE,
             suspects: 0,
             refused_since: None,
@@ -113,7 +119,7 @@ impl<'a> Courier<'a> {
 
     /// About how large the next batch should be.
     pub fn max_bytes(&self) -> usize {
-        self.max_bytes
+        self.max_bytes.min(self.window_bytes)
     }
 
     /// Offers the changes of `delivery`, or the first few.
@@ -149,6 +155,7 @@ impl<'a> Courier<'a> {
                 if bytes(changes) >= self.max_bytes {
                     self.max_bytes = BATCH_BYTES.min(self.max_bytes + self.max_bytes / 16);
                 }
+                self.window_bytes = BATCH_BYTES.min(self.window_bytes + bytes(changes));
                 self.suspects = self.suspects.saturating_sub(changes.len());
                 return Ok(Attempt::Confirmed(changes.len()));
             };
@@ -173,6 +180,7 @@ impl<'a> Courier<'a> {
             // A late change has no place to keep.
             if is_well || change.late.is_some() {
                 (self.suspects, self.max_bytes) = (0, BATCH_BYTES);
+                self.window_bytes = BYTES_AFTER_REFUSAL;
                 return Ok(Attempt::Refused(failure.why()));
             } else if may_wait || change.row.is_none() {
                 return Err(failure);
