@@ -8,6 +8,10 @@
 
 **Not chosen.** Asking a registry only for the topic's subject, as Confluent's clients do, falls back to the default context for a subject that is named after a record. So each context's subjects are listed.
 
-**The cost.** A `Decimal` in a dictionary no longer fills a column of text, and some backslashes in TSV need quotes.
+**The cost.** Some backslashes in TSV need quotes.
+
+**What the first fix broke.** A `Decimal` became a number, so that JSONB would not hold it as a string, and columns of text then refused it. No one form suits both, and a producer may have no right to read the columns' types.
+So it sends a number, and quotes that field from the time that a gateway asks for text. Letting any number fill a column of text would have stored a postcode without its zeros.
+`skewproof load` also sent TSV as CSV with tabs, and so missed the check for a dump's escapes.
 
 The reproduction of two interrupts had to change: the second now reaches `flush`, so it calls `flush` again, and still counts every record.

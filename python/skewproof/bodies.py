@@ -5,15 +5,17 @@ import datetime
 import decimal
 import json
 import math
+import re
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Protocol
 
-from skewproof.gateways import log
+from skewproof.gateways import Rejected, log
 
 BODY_BYTES = 2 << 20
 # A zero that no encoder writes. It stands for NaN or an infinity in a trial.
 STAND_IN = "0e-0"
+TEXT_EXPECTED = re.compile(r"expected (?:TEXT|CHARACTER|VARCHAR)[^,]*, found (\S+)$")
 
 
 class ArrowData(Protocol):
@@ -25,11 +27,30 @@ class ArrowData(Protocol):
 Records = ArrowData | Iterable[Mapping[str, Any]]
 
 
-class QuotedLine(bytes):
-    """A line in which NaN or an infinity is a string, which a column of text would take."""
+@dataclasses.dataclass(frozen=True)
+class Field:
+    name: str
+    json: str
+    trial: str
+    """The same with a number in place of NaN or an infinity, whose string a column of text would take."""
+    is_decimal: bool
 
+    def quoted(self) -> "Field":
+        """A Decimal as a string."""
+        return Field(self.name, f'"{self.json}"', f'"{self.json}"', is_decimal=False)
+
+
+class TypedLine(bytes):
+    """A line that keeps its fields, since the types of their columns matter."""
+
+    fields: list[Field]
     trial: bytes
-    """The same with a number in its place."""
+
+    @classmethod
+    def of(cls, fields: list[Field]) -> bytes:
+        made = cls(joined((it.name, it.json) for it in fields).encode())
+        made.fields, made.trial = fields, joined((it.name, it.trial) for it in fields).encode()
+        return made if made.trial != made or any(it.is_decimal for it in fields) else bytes(made)
 
 
 @dataclasses.dataclass
@@ -46,9 +67,27 @@ class Batch:
 
     def trial(self) -> bytes | None:
         """A body that a gateway must find good before this one is sent, if any."""
-        if not (isinstance(self.rows, list) and QuotedLine in map(type, self.rows)):
+        if not (isinstance(self.rows, list) and any(isinstance(it, TypedLine) and it.trial != it for it in self.rows)):
             return None
-        return b"\n".join(it.trial if isinstance(it, QuotedLine) else it for it in self.rows)
+        return b"\n".join(it.trial if isinstance(it, TypedLine) else it for it in self.rows)
+
+    def decimals_meant_as_text(self, error: Rejected) -> set[str]:
+        """The field that `error` is about, if that is a Decimal for a column of text."""
+        found = TEXT_EXPECTED.search(str(error))
+        if not (found and error.row and isinstance(self.rows, list) and isinstance(row := self.rows[error.row - 1], TypedLine)):
+            return set()
+        # A column may be filled by a field of another name.
+        fields = [it for it in row.fields if it.name == error.column] or [it for it in row.fields if it.json == found[1]]
+        return {it.name for it in fields if it.is_decimal and len(fields) == 1}
+
+    def quote_decimals(self, names: set[str]) -> None:
+        if names and isinstance(self.rows, list):
+            self.rows = [
+                TypedLine.of([it.quoted() if it.is_decimal and it.name in names else it for it in row.fields])
+                if isinstance(row, TypedLine)
+                else row
+                for row in self.rows
+            ]
 
     def encode(self) -> tuple[bytes, str]:
         """Its body, and the media type of that."""
@@ -201,9 +240,21 @@ def line(record: object) -> bytes:
             return text.encode()
     except ValueError:
         pass
-    quoted = QuotedLine(document(record).encode())
-    quoted.trial = document(record, STAND_IN).encode()
-    return bytes(quoted) if quoted.trial == quoted else quoted
+    return TypedLine.of([field_of(key, it) for key, it in record.items()])
+
+
+def field_of(key: Any, value: Any) -> Field:
+    is_decimal = isinstance(value, decimal.Decimal) and value.is_finite()
+    return Field(name_of(key), document(value), document(value, STAND_IN), is_decimal)
+
+
+def name_of(key: Any) -> str:
+    return key if isinstance(key, str) else json.dumps(key)
+
+
+def joined(fields: Iterable[tuple[str, str]]) -> str:
+    """An object, from the names and the JSON of its fields."""
+    return "{" + ",".join(f"{ENCODER.encode(name)}:{item}" for name, item in fields) + "}"
 
 
 def document(value: Any, stand_in: str | None = None) -> str:
@@ -211,9 +262,7 @@ def document(value: Any, stand_in: str | None = None) -> str:
     if hasattr(value, "tolist") and getattr(value, "dtype", None) is not None and value.dtype.kind not in "mM":
         value = value.tolist()
     if isinstance(value, Mapping):
-        names = (ENCODER.encode(key if isinstance(key, str) else json.dumps(key)) for key in value)
-        items = (document(it, stand_in) for it in value.values())
-        return "{" + ",".join(f"{name}:{item}" for name, item in zip(names, items, strict=True)) + "}"
+        return joined((name_of(key), document(it, stand_in)) for key, it in value.items())
     if isinstance(value, list | tuple):
         return "[" + ",".join(document(it, stand_in) for it in value) + "]"
     if isinstance(value, decimal.Decimal):

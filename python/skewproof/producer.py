@@ -40,6 +40,8 @@ class Producer:
         """How many interrupted calls of `send` have kept their records. An interrupt can also come just before a call."""
         # No number from here on has been in an attempt that may have been saved.
         self._unused_from = sequence
+        # A Decimal is sent as a number, but in these fields, whose columns a gateway has said hold text.
+        self._text_fields: set[str] = set()
         self._turn = threading.RLock()
         PRODUCERS.add(self)
 
@@ -111,11 +113,15 @@ class Producer:
         first, duplicates = self.sequence, 0
         while self._pending:
             batch = self._pending[0]
+            batch.quote_decimals(self._text_fields)
             try:
                 duplicates += self._post(batch, visible and len(self._pending) == 1)
             except Rejected as error:
                 if error.status == 413 and len(batch) > 1:
                     self._pending = collections.deque(batch.split(2) + list(self._pending)[1:])
+                    continue
+                if fields := batch.decimals_meant_as_text(error):
+                    self._text_fields |= fields
                     continue
                 # An unanswered attempt may have met other columns or another token, and have been saved.
                 if self._unused_from <= self.sequence:

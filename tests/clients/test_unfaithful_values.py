@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from decimal import Decimal
 from pathlib import Path
 
 import duckdb
@@ -82,3 +83,28 @@ def test_a_dump_is_not_taken_for_other_texts(cluster: Cluster) -> None:
     cluster.sql("CREATE STREAM dumped (a INT, b TEXT)")
     status, answer = cluster.post("dumped", "p", 0, b"a\tb\n1\t\\N\n", "text/tab-separated-values")
     assert status == 400 and "COPY" in answer["error"]
+
+
+def test_a_decimal_keeps_its_digits_as_a_text_and_stays_a_number_in_a_document(cluster: Cluster) -> None:
+    columns = "k INT, t TEXT, v VARCHAR(9), c CHAR(4), j JSONB, n NUMERIC, r DOUBLE PRECISION, mapped TEXT"
+    cluster.sql(f"CREATE TABLE priced ({columns}) WITH (fields = 'mapped = m')")
+    price = Decimal("1.50")
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("priced")) as producer:
+        producer.send([{"k": 0, "t": "a"}, {"k": 1, "r": math.nan, "m": Decimal("1E+3"), **dict.fromkeys("tvcjn", price)}])
+        for other in (7, math.nan):
+            with pytest.raises(skewproof.Rejected, match="expected TEXT") as refusal:
+                producer.send([{"t": price}, {"t": other, "j": price}])
+            assert (refusal.value.row, producer.pending) == (2, 0)
+        producer.send([{"k": 2, "t": Decimal("-0.000")}], visible=True)
+    assert cluster.sql("SELECT t, v, c, j::text, n::text, mapped FROM priced ORDER BY k") == [
+        ("a", None, None, None, None, None),
+        (*["1.50"] * 5, "1E+3"),
+        ("-0.000", None, None, None, None, None),
+    ]
+
+
+def test_seconds_in_a_float32_are_read_by_their_value_and_not_their_shortest_digits(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE rough (at TIMESTAMP) WITH (epoch = 's')")
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("rough")) as producer:
+        producer.send(pa.table({"at": pa.array([1_799_999_872.0], pa.float32())}), visible=True)
+    assert cluster.sql("SELECT at::text FROM rough") == [("2027-01-15 07:57:52",)]

@@ -100,3 +100,11 @@ def test_sparks_last_day_is_loaded_as_it_is(cluster, tmp_path):
     pyarrow.parquet.write_table(pa.table({"until": [last]}), tmp_path / "a.parquet", flavor="spark", store_schema=False)
     assert load(cluster, "valid", tmp_path / "a.parquet").returncode == 0
     assert cluster.sql("SELECT * FROM valid") == [(last,)]
+
+
+def test_a_dump_is_refused_rather_than_loaded_with_its_escapes(cluster, tmp_path):
+    total, file = create(cluster, "dumped"), tmp_path / "a.tsv"
+    file.write_text("n\tnote\n1\ta\n2\t\\N\n")
+    ran = load(cluster, "dumped", file)
+    assert ran.returncode == 1 and 'row 2, column "note"' in ran.stderr and "COPY" in ran.stderr
+    assert cluster.sql(total) == [(0, None, None, None)]

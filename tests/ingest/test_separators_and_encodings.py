@@ -31,3 +31,12 @@ def test_utf8_has_all_its_spellings(cluster, name):
     """The first is asyncpg's, as PgBouncer passes it on."""
     with cluster.connect() as connection:
         connection.execute(f"SET client_encoding = {name}")
+
+
+def test_copy_does_not_take_a_file_in_utf16_for_a_header_alone(cluster):
+    """psql cuts each line at its first zero byte."""
+    cluster.sql("CREATE TABLE hosts (id INT PRIMARY KEY, name TEXT)")
+    lines = "id,name\r\n1,ash\r\n".encode("utf-16").splitlines(keepends=True)
+    with cluster.connect() as connection, pytest.raises(psycopg.errors.CharacterNotInRepertoire):
+        with connection.cursor().copy("COPY hosts FROM STDIN (FORMAT csv, HEADER)") as copy:
+            copy.write(b"".join(it.partition(b"\0")[0] for it in lines))

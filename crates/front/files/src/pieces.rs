@@ -63,7 +63,8 @@ impl Kind {
     /// That of its pieces.
     pub(crate) fn media_type(self) -> &'static str {
         match self {
-            Self::Csv | Self::Tsv => "text/csv",
+            Self::Csv => "text/csv",
+            Self::Tsv => "text/tab-separated-values",
             Self::Json => "application/json",
             Self::Ndjson => "application/x-ndjson",
             Self::Parquet | Self::Arrow => "application/vnd.apache.arrow.stream",
