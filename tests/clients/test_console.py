@@ -271,3 +271,35 @@ def test_sql_over_http_only_reads_and_is_bounded(cluster):
     ]:
         assert run(statement)[0] == 400
     assert run("SELECT count(*) FROM names")[1]["rows"] == [[str(len(SHOPS))]]
+
+
+def test_a_document_is_shown_as_sql_writes_it(browser, tmp_path):
+    documents = ['{"f": 1.50, "n": 1}', "[1, 2]", "null", '"1"', None]
+    with Cluster(tmp_path) as cluster, console(browser, cluster) as page:
+        cluster.sql("CREATE TABLE notes (id INT PRIMARY KEY, body JSONB)")
+        for row in enumerate(documents):
+            cluster.sql("INSERT INTO notes VALUES (%s, %s)", row)
+        expect(page.locator("#dashboard td:last-child")).to_have_text([it or "NULL" for it in reversed(documents)])
+
+
+def test_a_page_that_opens_after_a_stream_has_stopped_says_so(browser, tmp_path):
+    def feed_until(streams, condition):
+        def feed():
+            for stream in streams:
+                cluster.sql(f"INSERT INTO {stream} (shop) VALUES ('{next(shops)}')")
+            return condition()
+
+        eventually(feed)
+
+    def stream(name):
+        return next(it for it in json.loads(cluster.request("GET", "/v1/status")[1])["streams"] if it["name"] == name)
+
+    with Cluster(tmp_path) as cluster:
+        shops = count()
+        cluster.sql(SCHEMA)
+        feed_until(["shops", "sales"], lambda: stream("shops")["was_flowing"])
+        with console(browser, cluster) as page:
+            feed_until(["sales"], lambda: stream("shops")["last_record_age_seconds"] > 10)
+            page.reload()
+            feed_until(["sales"], lambda: page.inner_text("#verdict") == "No input")
+            expect(page.locator("#reasons")).to_contain_text("No record has come to shops")

@@ -36,6 +36,8 @@ pub struct StreamHealth {
     pub records_per_second: Option<f64>,
     /// The time since the last of them was saved.
     pub last_record_age_seconds: Option<f64>,
+    /// Whether they came steadily until then.
+    pub was_flowing: Option<bool>,
     /// The records that were discarded because their numbers had been seen.
     pub duplicates: Option<u64>,
     /// The time since the last of those.
@@ -200,6 +202,7 @@ fn assess(
             records: records.map(Meter::total),
             records_per_second: records.map(|meter| meter.rate(now_micros)),
             last_record_age_seconds: records.and_then(age),
+            was_flowing: records.map(Meter::was_flowing),
             duplicates: duplicates.map(Meter::total),
             last_duplicate_age_seconds: duplicates.and_then(age),
             rejects: rejects.map(Meter::total),

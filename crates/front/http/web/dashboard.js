@@ -58,10 +58,12 @@ export function draw() {
 }
 
 function query(filter, limit) {
-  const order = isRanked()
-    ? [`${quoted(measure)} DESC NULLS LAST`, ...keys.map(quoted)]
-    : [`${quoted(keys[0] ?? view.columns[0].name)} DESC`];
-  return `SELECT * FROM ${quoted(view.name)} ${filter} ORDER BY ${order.join(", ")} LIMIT ${limit}`;
+  const own = (name) => `${quoted(view.name)}.${quoted(name)}`;
+  const order = isRanked() ? [`${own(measure)} DESC NULLS LAST`, ...keys.map(own)] : [`${own(keys[0] ?? view.columns[0].name)} DESC`];
+  // In a subscription's JSON, a document's null is SQL's, and its numbers would be taken for texts.
+  const output = ({ name, is_nested }) => (is_nested ? `${quoted(name)}::text AS ${quoted(name)}` : quoted(name));
+  const outputs = view.columns.some((it) => it.is_nested) ? view.columns.map(output).join(", ") : "*";
+  return `SELECT ${outputs} FROM ${quoted(view.name)} ${filter} ORDER BY ${order.join(", ")} LIMIT ${limit}`;
 }
 
 function cards() {

@@ -6,21 +6,21 @@ import { byId, compact, counted, duration, element, note, show, table, whole } f
 const RECENT_SECONDS = 60;
 /** A busy stream has stopped after the first of these silences, and any other after the second. */
 const [BUSY_SILENCE_SECONDS, SILENCE_SECONDS] = [10, 300];
-/** A stream is busy if it has had this many records, or a new one at each of this many polls in a row. */
-const [BUSY_RECORDS, BUSY_POLLS] = [10_000, 10];
+/** A stream is busy if it has had this many records, or if its last ones came steadily. */
+const BUSY_RECORDS = 10_000;
 const SOURCE_TONES = { live: "good", behind: "warm", unknown: "warm", failing: "error" };
 
 const isRecent = (age) => age !== null && age < RECENT_SECONDS;
 const known = (value, format) => (value === null ? "–" : format(value));
 
-/** For each stream, at how many polls in a row it has had a new record. The count stays once it shows a steady flow. */
-const flows = new Map();
-const wasFlowing = ({ name }) => flows.get(name) >= BUSY_POLLS;
+/** The streams that the page has known to flow. One late record does not make it forget that. */
+const flows = new Set();
+const wasFlowing = ({ name, was_flowing }) => was_flowing || flows.has(name);
 
 export const lastRecord = ({ records, last_record_age_seconds: age }) =>
   records === 0 ? "none yet" : known(age, () => `${duration(age)} ago`);
 
-/** A sentence if these streams are all silent, or the main one is, or one has stopped while the page watched. */
+/** A sentence if these streams are all silent, or the main one is, or one has stopped flowing. */
 export function stoppage(streams, tables) {
   const used = streams.filter(({ records }) => records > 0);
   const most = Math.max(BUSY_RECORDS, ...used.map(({ records }) => records));
@@ -49,9 +49,7 @@ export function problems(streams) {
 }
 
 export function draw(streams) {
-  for (const { name, last_record_age_seconds: age } of streams.filter((stream) => !wasFlowing(stream))) {
-    flows.set(name, (age ?? Infinity) < 2 ? (flows.get(name) ?? 0) + 1 : 0);
-  }
+  for (const { name } of streams.filter(wasFlowing)) flows.add(name);
   const flagged = (text, age) => element("span", { class: isRecent(age) ? "warm" : "" }, text);
   const row = ({ source, ...stream }) => [
     stream.name,

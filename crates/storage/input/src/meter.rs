@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 const SECOND: i64 = 1_000_000;
 /// A rate is the mean over the current second and those before it, this many in all.
 const RATE_SECONDS: usize = 10;
+/// Anything shorter is a burst.
+const FLOW_SECONDS: i64 = 8;
 
 /// What has come for one stream.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -59,6 +61,15 @@ impl Meter {
         count / ((RATE_SECONDS - 1) as f64 + fraction)
     }
 
+    /// Whether it rose at least every other second, in the [`FLOW_SECONDS`] up to the last time that it did.
+    pub fn was_flowing(&self) -> bool {
+        let has_risen = |second| self.seconds.iter().any(|it| it.0 == second && it.1 > 0);
+        self.last_micros.is_some_and(|micros| {
+            let last = micros.div_euclid(SECOND);
+            (last - FLOW_SECONDS + 1..last).all(|it| has_risen(it) || has_risen(it + 1))
+        })
+    }
+
     /// Adds `count` events that happened at `time_micros`.
     pub fn add(&mut self, count: u64, time_micros: i64) {
         if count == 0 {
@@ -87,6 +98,19 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flow_is_told_from_a_burst_and_from_a_trickle() {
+        let was_flowing = |seconds: &[i64]| {
+            let mut meter = Meter::default();
+            seconds.iter().for_each(|it| meter.add(1, it * SECOND));
+            meter.was_flowing()
+        };
+        assert!(was_flowing(&[21, 23, 25, 26, 28]));
+        assert!(!was_flowing(&[]));
+        assert!(!was_flowing(&[25, 26, 27, 28]));
+        assert!(!was_flowing(&[19, 22, 25, 28]));
+    }
 
     #[test]
     fn a_rate_follows_the_last_seconds_of_every_partition() {

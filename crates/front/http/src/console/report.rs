@@ -76,6 +76,7 @@ struct ErrorReport<'a> {
 struct ColumnReport<'a> {
     name: &'a str,
     part: Option<ColumnRole>,
+    is_nested: bool,
 }
 
 /// What a column is good for in a dashboard. Workers can slice by keys and rank by measures.
@@ -157,6 +158,7 @@ impl<'a> ViewReport<'a> {
             .map(|(index, column)| ColumnReport {
                 name: &column.name,
                 part: part(view, index, column.ty),
+                is_nested: matches!(column.ty, Type::Jsonb | Type::Array(_)),
             });
         let errors = seen.errors.get(&view.id).into_iter().flatten();
         let errors = errors.map(|(unit, failures)| ErrorReport {
