@@ -516,6 +516,7 @@ These twelve explain most of the design. Read them in this order.
 - [One bit in an offset on the way from Kafka lost messages](bug-shifted-batch.md)
 - [A restarted copier of many partitions took seconds to resume](bug-slow-resumption.md)
 - [Events that could mean two things were taken to mean one](bug-unclear-events.md)
+- [Debezium sent one value for another](bug-debezium-stand-ins.md)
 - [Nobody copied the share of a gateway that could not reach a topic](bug-unread-share.md)
 - [Retention could pass a stream unreported](bug-unreported-retention.md)
 - [A second reading left rows in older states](bug-second-reading-goes-back.md)

@@ -133,7 +133,8 @@ def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_
             for table, columns in TABLES.items():
                 topic = Topic(kafka, partitions=3, name=f"{prefix}.public.{table}")
                 connection.execute(f"CREATE TABLE {table} ({columns})")
-                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', epoch = 'us', decimals = 'base64')")
+                spelling = "epoch = 'at=us', decimals = 'base64'" if table == "orders" else "decimals = 'base64'"
+                create(cluster, f"CREATE TABLE {table} ({columns}) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', {spelling})")
         cluster.sql(f"CREATE MATERIALIZED VIEW sales AS {SALES}")
 
         change(server)  # These rows arrive in Debezium's first snapshot.
@@ -184,7 +185,7 @@ def test_debeziums_unclear_values_are_rejected_until_they_are_declared(tmp_path,
         with debezium(tmp_path, kafka, server, prefix, schemas, more):
             cluster.await_rows("SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = 'kinds'", [(len(rows),)])
         assert cluster.sql(AS_TEXT) == [row for row in rows if row[0] not in unclear]
-        cluster.await_rows("SELECT count(*) FROM kinds_rejected WHERE error LIKE '%say % = %'", [(len(unclear),)])
+        cluster.await_rows("SELECT count(*) FROM kinds_rejected WHERE error LIKE '%say % = %' AND record IS NOT NULL", [(len(unclear),)])
         form = "flattened" if more else "debezium"
-        cluster.sql(f"ALTER TABLE kinds SET (format = '{form}', epoch = 'us, coarse=ms', decimals = 'base64')")
+        cluster.sql(f"ALTER TABLE kinds SET (format = '{form}', epoch = 'fine=us, coarse=ms', decimals = 'base64')")
         cluster.await_rows(AS_TEXT, rows)

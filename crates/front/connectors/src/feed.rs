@@ -10,7 +10,7 @@ use rdkafka::{Message as _, Offset, Timestamp};
 
 use crate::agreement::Fingerprint;
 use crate::breaks::TopicConsumer;
-use crate::changes::{OLD_KEY_HEADER, Raw};
+use crate::changes::{KEY_UPDATE_HEADERS, Raw};
 use crate::describe::has_header;
 use crate::horizon::Horizon;
 use crate::merge::{Merge, Waiting};
@@ -37,7 +37,7 @@ pub struct Fetched<'a> {
     key: Option<Cow<'a, [u8]>>,
     json_key: Option<Vec<u8>>,
     value: Option<Cow<'a, [u8]>>,
-    has_old_key: bool,
+    updates_key: bool,
     /// Why its value could not be turned into JSON.
     pub fault: Option<String>,
 }
@@ -52,7 +52,7 @@ impl<'a> Fetched<'a> {
             breaks,
             key: message.key().map(Cow::from),
             value: message.payload().map(Cow::from),
-            has_old_key: has_header(message, OLD_KEY_HEADER),
+            updates_key: KEY_UPDATE_HEADERS.iter().any(|it| has_header(message, it)),
             fault: None,
             json_key: None,
         }
@@ -68,7 +68,7 @@ impl<'a> Fetched<'a> {
             breaks: 0,
             key: raw.key.map(Cow::from),
             value: raw.value.map(Cow::from),
-            has_old_key: raw.has_old_key,
+            updates_key: raw.updates_key,
             fault: None,
             json_key: None,
         }
@@ -101,7 +101,7 @@ impl<'a> Fetched<'a> {
         Raw {
             key: self.json_key.as_deref().or(self.stored_key()),
             value: self.value.as_deref(),
-            has_old_key: self.has_old_key,
+            updates_key: self.updates_key,
         }
     }
 

@@ -1,14 +1,14 @@
 //! Gathers the messages of one fetch into their partitions' stretches.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use skewproof_http::Scales;
 use skewproof_query::Stream;
 
-use crate::changes::Records;
-use crate::feed::Feed;
+use crate::changes::{Half, Records};
+use crate::feed::{Feed, Fetched};
 use crate::lag::{Ends, Saved};
 use crate::lookups::{Known, Lookups};
 use crate::message::{Message, most_messages};
@@ -20,6 +20,10 @@ use crate::stretch::Stretch;
 /// Messages are gathered for this long, or until they may take this many bytes once decoded.
 const GATHERING: Duration = Duration::from_millis(50);
 const FULL_BYTES: usize = 6 << 20;
+/// It goes on for this much longer while an update of a key lacks a half.
+const PAIRING: Duration = Duration::from_millis(500);
+const OTHER_HALF: &str = "the row stays under its old key, since its insertion under the new one is \
+    rejected; unless that is applied later, change the key here too";
 
 /// One partition that is being copied.
 pub struct Partition {
@@ -48,6 +52,8 @@ pub struct Gathering {
     /// Present for a table.
     sequence: Option<Sequence>,
     records: Records,
+    /// The suspicions that the rejects have been told.
+    voiced: BTreeSet<&'static str>,
 }
 
 impl Gathering {
@@ -56,6 +62,7 @@ impl Gathering {
             partitions,
             sequence,
             records: Records::default(),
+            voiced: BTreeSet::new(),
         }
     }
 
@@ -72,7 +79,8 @@ impl Gathering {
         }
         let (most, mut count, mut bytes) = (most_messages(stream), 0, 0);
         let scales = Scales::new(stream);
-        feed.deliver(Instant::now() + GATHERING, |mut fetched| {
+        let mut unpaired = BTreeSet::new();
+        let mut take = |mut fetched: Fetched| -> Result<(bool, bool)> {
             if let Some(transcoder) = &mut transcoder {
                 fetched.transcode(transcoder, self.sequence.is_some())?;
             }
@@ -91,6 +99,12 @@ impl Gathering {
                         .into_records(stream, &self.records),
                     Some(sequence) => sequence.read(place, &fetched)?,
                 };
+                read.half = Half::of(fetched.raw()).filter(|_| stream.table.is_some());
+                if let Some(half) = read.half.filter(|it| !unpaired.remove(&it.lsn)) {
+                    unpaired.insert(half.lsn);
+                }
+                let suspicion = || read.doubts.suspicion.filter(|it| self.voiced.insert(it));
+                read.notice = read.notice.or_else(suspicion);
                 read.turn = count;
                 (count, bytes) = (count + 1, bytes + read.weigh(&scales));
                 Some(read)
@@ -101,8 +115,17 @@ impl Gathering {
             if let Some(sequence) = self.sequence.as_mut().filter(|_| !is_new) {
                 sequence.pass_over(&fetched);
             }
-            Ok(count < most && bytes < FULL_BYTES)
+            Ok((count < most && bytes < FULL_BYTES, !unpaired.is_empty()))
+        };
+        let (mut has_room, mut lacks_a_half) = (true, false);
+        feed.deliver(Instant::now() + GATHERING, |fetched| {
+            (has_room, lacks_a_half) = take(fetched)?;
+            Ok(has_room)
         })?;
+        if has_room && lacks_a_half {
+            feed.deliver(Instant::now() + PAIRING, |it| Ok(take(it)? == (true, true)))?;
+        }
+        self.keep_rows_that_cannot_move();
         for (partition, next) in feed.positions()? {
             if let Some(it) = self.partitions.get_mut(&partition) {
                 it.overlap.reach(next);
@@ -110,6 +133,20 @@ impl Gathering {
             }
         }
         Ok(())
+    }
+
+    /// Rejects each deletion that is half of an update of a key whose other half is bad.
+    fn keep_rows_that_cannot_move(&mut self) {
+        let messages = self.stretches().flat_map(Stretch::messages);
+        let halves = Vec::from_iter(messages.filter_map(|it| Some((it.half?, it))));
+        let is_stuck =
+            |(half, message): &&(Half, &mut Message)| !half.is_deletion && message.is_bad();
+        let stuck = BTreeSet::from_iter(halves.iter().filter(is_stuck).map(|it| it.0.lsn));
+        for (half, message) in halves {
+            if half.is_deletion && stuck.contains(&half.lsn) && !message.is_bad() {
+                message.reject(OTHER_HALF.into());
+            }
+        }
     }
 
     /// See [`Stretch::watch_backlog`].

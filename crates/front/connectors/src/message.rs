@@ -7,7 +7,7 @@ use skewproof_http::Scales;
 use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Stream, Value};
 
-use crate::changes::{Doubts, Records};
+use crate::changes::{Doubts, Half, Records};
 
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
@@ -43,6 +43,8 @@ pub struct Message {
     pub records: Vec<Vec<u8>>,
     /// What it must be compared with its row for.
     pub doubts: Doubts,
+    /// Present if it is a part of an update of a key.
+    pub half: Option<Half>,
     /// What [`crate::lsn::LsnOrder`] gave it.
     pub lsn_version: Option<u64>,
     /// Its place among the messages that were gathered with it, from all partitions.
@@ -79,6 +81,7 @@ impl Message {
             original: None,
             records: Vec::new(),
             doubts: Doubts::default(),
+            half: None,
             lsn_version: None,
             turn: 0,
             has_moved: false,
@@ -137,6 +140,10 @@ impl Message {
     pub fn reject(&mut self, why: String) {
         self.value = Err(why);
         self.records.clear();
+    }
+
+    pub fn is_bad(&self) -> bool {
+        self.value.is_err()
     }
 
     pub fn bytes(&self) -> &[u8] {

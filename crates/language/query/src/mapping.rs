@@ -17,6 +17,25 @@ pub struct Mapping {
 }
 
 impl Mapping {
+    /// The unit of the column with this name, if one is declared.
+    pub fn unit_of(&self, column: &str) -> Option<EpochUnit> {
+        self.own_unit_of(column).or(self.epoch.others)
+    }
+
+    /// The unit that is declared for just this column. The times that Debezium adds to a row have theirs
+    /// in their fields' names.
+    pub fn own_unit_of(&self, column: &str) -> Option<EpochUnit> {
+        let named = |field: &str| match field {
+            "__ts_ms" | "__source_ts_ms" => Some(EpochUnit::Milliseconds),
+            "__ts_us" | "__source_ts_us" => Some(EpochUnit::Microseconds),
+            "__ts_ns" | "__source_ts_ns" => Some(EpochUnit::Nanoseconds),
+            _ => None,
+        };
+        let of_field = self.paths.get(column).and_then(|it| named(it.last()?));
+        let declared = self.epoch.columns.get(column).copied();
+        declared.or(of_field).or(named(column))
+    }
+
     /// The names that lead to a column's field. Unless they are declared, they are the parts of its name.
     pub fn path_of<'a>(&'a self, column: &'a str) -> Vec<&'a str> {
         match self.paths.get(column) {
@@ -46,20 +65,6 @@ pub enum EpochUnit {
     Microseconds,
     /// `ns`
     Nanoseconds,
-}
-
-impl Epoch {
-    /// The unit of the column with this name, if one is declared. The times that Debezium adds to a row
-    /// have theirs in their names.
-    pub fn unit_of(&self, column: &str) -> Option<EpochUnit> {
-        let unit = match column {
-            "__ts_ms" | "__source_ts_ms" => Some(EpochUnit::Milliseconds),
-            "__ts_us" | "__source_ts_us" => Some(EpochUnit::Microseconds),
-            "__ts_ns" | "__source_ts_ns" => Some(EpochUnit::Nanoseconds),
-            _ => self.others,
-        };
-        self.columns.get(column).copied().or(unit)
-    }
 }
 
 impl EpochUnit {

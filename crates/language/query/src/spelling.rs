@@ -13,12 +13,16 @@ pub struct Spelling {
     pub message_key: Option<MessageKey>,
     /// `replica_identity = 'full'`: the source gives Debezium whole old rows.
     pub has_whole_rows: bool,
-    /// `nulls = 'exact'`: a null never stands for an array, or for a part of one.
+    /// `nulls = 'exact'`: a null never stands for an array, a part of one, or NaN.
     pub has_exact_nulls: bool,
     /// `key_partition = 'fixed'`: all the changes of a key are in one partition.
     pub has_fixed_keys: bool,
     /// `envelope`: whether a stream's `{"schema": ..., "payload": ...}` is Kafka Connect's, or a record.
     pub is_enveloped: Option<bool>,
+    /// `defaults = 'exact'`: a column's default never stands for NULL.
+    pub has_exact_defaults: bool,
+    /// `arrays = 'flat'`: no array of texts has several dimensions.
+    pub has_flat_arrays: bool,
 }
 
 /// How a number is written in a string.

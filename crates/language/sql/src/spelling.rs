@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// These are also the options that `ALTER TABLE` can change.
-pub(crate) const OPTIONS: [&str; 8] = [
+pub(crate) const OPTIONS: [&str; 10] = [
     "format",
     "epoch",
     "fields",
@@ -18,6 +18,8 @@ pub(crate) const OPTIONS: [&str; 8] = [
     "message_key",
     "replica_identity",
     "nulls",
+    "defaults",
+    "arrays",
     "key_partition",
 ];
 const MAX_PATH_NAMES: usize = 32;
@@ -50,6 +52,8 @@ pub(crate) fn take(
         message_key: take_choice(options, "message_key", &KEYS)?,
         has_whole_rows: take_choice(options, "replica_identity", &[("full", ())])?.is_some(),
         has_exact_nulls: take_choice(options, "nulls", &[("exact", ())])?.is_some(),
+        has_exact_defaults: take_choice(options, "defaults", &[("exact", ())])?.is_some(),
+        has_flat_arrays: take_choice(options, "arrays", &[("flat", ())])?.is_some(),
         has_fixed_keys: take_choice(options, "key_partition", &[("fixed", ())])?.is_some(),
         is_enveloped: None,
     };

@@ -4,7 +4,12 @@
 //! a placeholder, but many types of array become null. A deletion has only the source's key, and zeros
 //! or defaults in its other columns.
 
-use skewproof_query::{Row, Stream, Value};
+use skewproof_query::{Row, Stream, Type, Value};
+
+use super::key_updates::Move;
+
+pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here is another, so it stays; that is \
+    right if it has just taken a deferrable key, and otherwise delete it";
 
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
 /// an hstore (as a map, and as a string of JSON), bytes in base 64, an array of those, and an array of
@@ -31,8 +36,12 @@ pub struct Doubts {
     pub nulls: Vec<usize>,
     /// Present if its key may have changed, or be made up.
     pub identity: Option<Identity>,
-    /// If it has been applied before, the columns that it has no field for now.
+    /// The columns that it has no field for, if it has been applied before or is Debezium's.
     pub absent: Vec<usize>,
+    /// Present if it is half of an update of a key.
+    pub moved: Option<Move>,
+    /// What nothing can settle. It is applied, and the rejects say this once.
+    pub suspicion: Option<&'static str>,
 }
 
 /// A change is sound only if it finds a row, and that row is the source's that the message's key names.
@@ -47,13 +56,22 @@ pub struct Identity {
 
 impl Doubts {
     pub fn any(&self) -> bool {
-        self.version || !self.nulls.is_empty() || self.identity.is_some() || !self.absent.is_empty()
+        self.version
+            || !self.nulls.is_empty()
+            || self.identity.is_some()
+            || !self.absent.is_empty()
+            || self.moved.is_some()
     }
 
     /// The columns that [`Self::confirmed_by`] needs.
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         let source_key = self.identity.iter().flat_map(|it| &it.source_key);
-        (self.nulls.iter().chain(&self.absent).copied()).chain(source_key.map(|it| it.0))
+        let compared = source_key.chain(self.old_row()).map(|it| it.0);
+        (self.nulls.iter().chain(&self.absent).copied()).chain(compared)
+    }
+
+    fn old_row(&self) -> impl Iterator<Item = &(usize, Value)> {
+        self.moved.iter().flat_map(|it| &it.old_row)
     }
 
     /// Why the change must be rejected, if it would replace `row`, which has the sorted `columns`.
@@ -78,21 +96,33 @@ impl Doubts {
         {
             return Some((*otherwise).into());
         }
+        // A NULL here may be in a column that was added later.
+        if self
+            .old_row()
+            .any(|(at, it)| has_value(at) && held(at) != Some(it))
+        {
+            return Some(ANOTHER_ROW.into());
+        }
         if let Some(at) = self.absent.iter().find(|at| has_value(at)) {
             return Some(format!(
                 "column \"{}\": the row has a value that this change has no field for, so it is not \
-                 applied again; if it should be, write it again",
+                 applied; if the source has renamed or dropped the column, do that here too, or else \
+                 write it again",
                 stream.columns[*at].name
             ));
         }
-        let lost = (self.nulls.iter()).find(|at| held(at).is_some_and(has_elements))?;
+        let may_be_large = |at: &&usize| match stream.columns[**at].ty {
+            Type::Jsonb => held(at).is_some_and(has_elements),
+            _ => has_value(at),
+        };
+        let lost = self.nulls.iter().find(may_be_large)?;
         Some(unclear_null(&stream.columns[*lost].name))
     }
 }
 
 pub fn unclear_null(column: &str) -> String {
     format!(
-        "column \"{column}\": its null may stand for a large array that did not change; unless it \
+        "column \"{column}\": its null may stand for a large array, or bits, that did not change; unless it \
          can, say nulls = 'exact', or else say replica_identity = 'full' and give the source table \
          REPLICA IDENTITY FULL"
     )

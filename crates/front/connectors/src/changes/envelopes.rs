@@ -181,6 +181,10 @@ impl<'a> Event<'a> {
         })
     }
 
+    pub fn is_of_postgresql(&self) -> bool {
+        self.source_field("connector") == Some("\"postgresql\"")
+    }
+
     /// The JSON of one field of the source, which flattening may have put in the row.
     pub fn source_field(&self, name: &str) -> Option<&'a str> {
         let flattened = |prefix| self.row.get(&format!("{prefix}{name}")).copied();

@@ -110,7 +110,7 @@ impl Changes {
             (Key::Bare(bare), &[at]) => (at, self.bare_as_json(bare, table.columns[at].ty)?),
             _ => return Err("expected a key that is a JSON object".into()),
         };
-        let json = reader.read(at, &json, fields.get("").copied())?;
+        let json = reader.read(at, &json, fields.get("").map(|it| it.written))?;
         values[at] = Some(json.into_owned().into());
         Ok(())
     }
@@ -261,7 +261,7 @@ impl Changes {
         let columns = &self.table().columns;
         Ok(Vec::from_iter(fields.iter().filter_map(|(name, json)| {
             let at = position(columns, name)?;
-            let json = reader.read(at, json.get(), written.get(name).copied());
+            let json = reader.read(at, json.get(), written.get(name).map(|it| it.written));
             Some((at, typed(&columns[at], &json.ok()?)?))
         })))
     }

@@ -17,11 +17,13 @@
 
 mod doubts;
 mod envelopes;
+mod key_updates;
 mod keys;
 mod outline;
 mod paths;
 mod records;
 mod schema;
+mod stand_ins;
 #[cfg(test)]
 mod tests;
 mod values;
@@ -33,15 +35,16 @@ use std::sync::Arc;
 
 use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
-pub use self::doubts::{Doubts, Identity};
+pub use self::doubts::{ANOTHER_ROW, Doubts, Identity};
 use self::envelopes::{Event, Object, Op, Unwrapped};
+pub use self::key_updates::Half;
 pub use self::outline::Outline;
 pub use self::records::Records;
 use self::schema::{Fields, Schemas};
 use self::values::{Reader, Writer, Written};
 
-/// Debezium gives this header to the insertion that ends an update of a key.
-pub const OLD_KEY_HEADER: &CStr = c"__debezium.oldkey";
+/// Debezium gives these headers to the deletion and the insertion that make up an update of a key.
+pub const KEY_UPDATE_HEADERS: [&CStr; 2] = [c"__debezium.newkey", c"__debezium.oldkey"];
 const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, and no deletion came just before it, \
     as after compaction; if its row is still here, delete it";
 
@@ -53,8 +56,8 @@ type Values<'a> = Vec<Option<Cow<'a, str>>>;
 pub struct Raw<'a> {
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
-    /// Whether it has the [`OLD_KEY_HEADER`].
-    pub has_old_key: bool,
+    /// Whether it has one of the [`KEY_UPDATE_HEADERS`].
+    pub updates_key: bool,
 }
 
 /// What a message does to a table.
@@ -137,10 +140,16 @@ impl Changes {
                 && it.row_key != event.key_json(self.table())
         };
         let updates_key =
-            raw.has_old_key || (event.op == Op::Insert && previous.is_some_and(is_first_part));
+            raw.updates_key || (event.op == Op::Insert && previous.is_some_and(is_first_part));
+        let with_its_effect = |why| match updates_key && event.op != Op::Delete {
+            true => format!("a row is missing under its new key: {why}"),
+            false => why,
+        };
         Ok(Some(Change {
             source_time: event.source_time(),
-            ..self.read(&event, schema, raw.key, updates_key)?
+            ..self
+                .read(&event, schema, raw.key, updates_key)
+                .map_err(with_its_effect)?
         }))
     }
 
@@ -178,6 +187,9 @@ impl Changes {
             false => at < table.columns.len() || event.writer != Writer::Debezium,
         };
         self.fill(&mut values, &event.row, &fields, reader, is_wanted)?;
+        if !is_deletion {
+            self.check_for_stand_ins(event, &fields)?;
+        }
         self.check_update(event)?;
         if (table.columns.iter()).any(|it| it.name.starts_with(SOURCE_PREFIX)) {
             let source = event.source().into_iter();
@@ -204,8 +216,15 @@ impl Changes {
                 doubts.identity = self.wider_identity(key);
             }
         }
-        if updates_key || matches!(event.op, Op::Update | Op::Put) {
-            doubts.nulls = self.unclear_nulls(event, &fields);
+        if updates_key {
+            doubts.moved = self.move_of(event, &fields);
+        }
+        if !is_deletion {
+            doubts.absent = self.absent_columns(event, &values);
+            doubts.suspicion = self.suspicion(event, &fields);
+            if updates_key || matches!(event.op, Op::Update | Op::Put) {
+                doubts.nulls = self.unclear_nulls(event, &fields);
+            }
         }
         match doubts.nulls.first() {
             // Its row is the one that has just been deleted, so nothing can settle them.
@@ -250,19 +269,34 @@ impl Changes {
         Ok(())
     }
 
-    /// The columns in which an update has a null that may be a large array which it did not change.
+    /// Debezium sends every column that its source has, so one without a field may have been renamed there.
+    fn absent_columns(&self, event: &Event, values: &Values) -> Vec<usize> {
+        let columns = &self.table().columns;
+        // A path also ends early at a null.
+        let is_own_field =
+            |name: &str| !name.starts_with("__") && self.stream.mapping.path_of(name).len() == 1;
+        let is_absent = |&at: &usize| {
+            event.writer == Writer::Debezium
+                && values[at].is_none()
+                && is_own_field(&columns[at].name)
+        };
+        (0..columns.len()).filter(is_absent).collect()
+    }
+
+    /// The columns in which an update has a null that may be a large value which it did not change.
     fn unclear_nulls(&self, event: &Event, fields: &Fields) -> Vec<usize> {
         let columns = &self.table().columns;
-        let unmarked = Written::Array {
-            has_placeholder: false,
+        let may_be_left_out = |name: &str| {
+            let at = envelopes::position(columns, name)?;
+            match schema::written(&self.stream, fields, name) {
+                None | Some(Written::Array { .. }) if columns[at].ty == Type::Jsonb => Some(at),
+                Some(Written::Bits { may_be_large: true }) => Some(at),
+                _ => None,
+            }
         };
         let nulls = (event.row.iter())
-            .filter(|(name, json)| {
-                json.get() == "null"
-                    && schema::written(&self.stream, fields, name).is_none_or(|it| it == unmarked)
-            })
-            .filter_map(|(name, _)| envelopes::position(columns, name))
-            .filter(|&at| columns[at].ty == Type::Jsonb)
+            .filter(|(_, json)| json.get() == "null")
+            .filter_map(|(name, _)| may_be_left_out(name))
             .filter(|_| self.reader(event.writer).doubts_nulls() && !self.has_whole_rows(event));
         nulls.collect()
     }

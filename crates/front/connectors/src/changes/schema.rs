@@ -12,8 +12,15 @@ use super::values::Written;
 
 const MAX_PREFIX_BYTES: usize = 200;
 
-/// How each field of a row is written, by name.
-pub type Fields = BTreeMap<String, Written>;
+/// The fields of a row, by name.
+pub type Fields = BTreeMap<String, Field>;
+
+pub struct Field {
+    pub written: Written,
+    pub is_optional: bool,
+    /// What Kafka's converter writes in place of its null, unless it is told not to.
+    pub default: Option<serde_json::Value>,
+}
 
 /// Parses schemas. It keeps the last, only because every message repeats it.
 #[derive(Default)]
@@ -25,6 +32,8 @@ struct Schema {
     field: Option<String>,
     r#type: serde_json::Value,
     name: Option<String>,
+    optional: bool,
+    default: Option<serde_json::Value>,
     parameters: BTreeMap<String, String>,
     fields: Vec<Schema>,
     items: Option<Box<Schema>>,
@@ -48,7 +57,7 @@ impl Schemas {
         let is_event = has_op || schema.fields.iter().all(|it| is_row(&it));
         let row = schema.fields.iter().rfind(is_row).filter(|_| is_event);
         let mut fields =
-            Fields::from([(schema.field.clone().unwrap_or_default(), schema.written())]);
+            Fields::from([(schema.field.clone().unwrap_or_default(), schema.as_field())]);
         // A stream's paths start at the event, and a table's at the row.
         for part in schema.fields.iter().filter(|_| row.is_some()) {
             part.add_fields(
@@ -65,13 +74,17 @@ impl Schemas {
 
 /// How the field is written that [`by_columns`](super::paths::by_columns) has given this name.
 pub fn written(stream: &Stream, fields: &Fields, name: &str) -> Option<Written> {
+    described(stream, fields, name).map(|it| it.written)
+}
+
+pub fn described<'a>(stream: &Stream, fields: &'a Fields, name: &str) -> Option<&'a Field> {
     if fields.is_empty() {
         return None;
     }
     let column = stream.columns.iter().position(|it| it.name == name);
     let paths = column.map(|at| paths_of(stream, at)).unwrap_or_default();
     if paths.is_empty() {
-        return fields.get(name).copied();
+        return fields.get(name);
     }
     paths.iter().map(|it| it.join(".")).find_map(|path| {
         let folded = || {
@@ -79,7 +92,7 @@ pub fn written(stream: &Stream, fields: &Fields, name: &str) -> Option<Written> 
                 .iter()
                 .find(|it| it.0.to_lowercase() == path.to_lowercase())
         };
-        fields.get(&path).or_else(|| Some(folded()?.1)).copied()
+        fields.get(&path).or_else(|| Some(folded()?.1))
     })
 }
 
@@ -91,7 +104,7 @@ impl Schema {
             if name.len() < MAX_PREFIX_BYTES {
                 it.add_fields(&format!("{name}."), fields);
             }
-            fields.insert(name, it.written());
+            fields.insert(name, it.as_field());
         }
     }
 
@@ -102,12 +115,11 @@ impl Schema {
         name.rsplit('.').next().filter(|_| is_known)
     }
 
-    /// Whether Debezium has a placeholder for every type of array whose elements have this schema.
-    /// It has one for `TEXT[]` and `BIGINT[]`, but they look like `INET[]` and `OID[]`, which lack one.
-    fn has_placeholder(&self) -> bool {
-        match self.logical_name() {
-            Some(name) => matches!(name, "Date" | "Json" | "Uuid"),
-            None => self.r#type == "int32" || self.r#type == "bytes",
+    fn as_field(&self) -> Field {
+        Field {
+            written: self.written(),
+            is_optional: self.optional,
+            default: self.default.clone().filter(|_| self.optional),
         }
     }
 
@@ -118,11 +130,22 @@ impl Schema {
             (Some("Timestamp"), _) => Written::Time(EpochUnit::Milliseconds),
             (Some("MicroTimestamp"), _) => Written::Time(EpochUnit::Microseconds),
             (Some("NanoTimestamp"), _) => Written::Time(EpochUnit::Nanoseconds),
+            (Some("Time"), _) => Written::TimeOfDay(EpochUnit::Milliseconds),
+            (Some("MicroTime"), _) => Written::TimeOfDay(EpochUnit::Microseconds),
+            (Some("NanoTime"), _) => Written::TimeOfDay(EpochUnit::Nanoseconds),
+            (Some("MicroDuration"), _) => Written::Duration,
+            (Some("Bits"), _) => Written::Bits {
+                may_be_large: (self
+                    .parameters
+                    .get("length")
+                    .and_then(|it| it.parse::<u8>().ok()))
+                .is_none(),
+            },
             (Some("Decimal"), Some(scale)) => Written::Decimal(scale),
             (Some("VariableScaleDecimal"), _) => Written::VariableDecimal,
             (Some("Json"), _) => Written::Document,
             _ if self.r#type == "array" => Written::Array {
-                has_placeholder: self.items.as_deref().is_some_and(Self::has_placeholder),
+                has_texts: self.items.as_ref().is_some_and(|it| it.r#type == "string"),
             },
             _ if self.r#type == "bytes" => Written::Bytes,
             _ => Written::Plainly,

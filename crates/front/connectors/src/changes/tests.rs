@@ -9,6 +9,7 @@ use crate::lsn::LsnOrder;
 
 mod debezium;
 mod declarations;
+mod stand_ins;
 
 fn changes(definition: &str) -> Changes {
     let mut catalog = Catalog::default();
@@ -22,7 +23,7 @@ fn raw<'a>(key: Option<&'a str>, value: Option<&'a str>) -> Raw<'a> {
     Raw {
         key: key.map(str::as_bytes),
         value: value.map(str::as_bytes),
-        has_old_key: false,
+        updates_key: false,
     }
 }
 

@@ -38,6 +38,10 @@ const FINE_KEY: &str =
     "is finer than a microsecond, so two keys could become one; make the column a BIGINT";
 const FINE_TEXT_KEY: &str =
     "is finer than a microsecond, so two keys could become one; make the column a TEXT";
+const ENDLESS: &str =
+    "is what Debezium sends for infinity in nanoseconds; give it another time.precision.mode";
+const ROUGH_INTERVAL: &str = "is an interval that has lost its months and days; give Debezium \
+    interval.handling.mode=string, or make the column a BIGINT";
 const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 
 /// How a field is written.
@@ -58,8 +62,15 @@ pub enum Written {
     /// A string that holds a JSON document.
     Document,
     Array {
-        /// Whether Debezium marks a large one that did not change, rather than send null.
-        has_placeholder: bool,
+        has_texts: bool,
+    },
+    /// A time since midnight.
+    TimeOfDay(EpochUnit),
+    /// An interval in microseconds.
+    Duration,
+    /// A string of bits, as bytes.
+    Bits {
+        may_be_large: bool,
     },
 }
 
@@ -139,7 +150,7 @@ impl<'s> Reader<'s> {
 
     fn unit(self, column: &Column, json: &str) -> Result<Written, &'static str> {
         let any = (json == "0").then_some(EpochUnit::Seconds);
-        let unit = self.stream.mapping.epoch.unit_of(&column.name).or(any);
+        let unit = self.stream.mapping.unit_of(&column.name).or(any);
         unit.map(Written::Time).ok_or(NO_UNIT)
     }
 
@@ -189,12 +200,19 @@ impl Written {
             |text: &str, scale: i32| Some(format!("{}e{}", digits(text)?, scale.checked_neg()?));
         let converted = match self {
             Self::Days | Self::Time(_) if ty.is_number() => return Ok(json.into()),
+            Self::Time(EpochUnit::Nanoseconds)
+                if matches!(json.parse(), Ok(i64::MIN | i64::MAX)) =>
+            {
+                return Err(ENDLESS);
+            }
+            Self::TimeOfDay(unit) if ty == Type::Text => time_of_day(json, unit),
+            Self::Duration if ty == Type::Text => return Err(ROUGH_INTERVAL),
             Self::Days => (json.parse().ok()).map(Value::Date).map(quoted),
             Self::Time(unit) => unit.micros(json).map(|it| quoted(Value::Timestamp(it.0))),
             Self::Decimal(scale) if let Some(text) = text(json) => decimal(&text, scale),
             Self::VariableDecimal => (serde_json::from_str(json).ok())
                 .and_then(|it: VariableDecimal| decimal(&it.value, it.scale)),
-            Self::Bytes if ty.is_number() => None,
+            Self::Bytes | Self::Bits { .. } if ty.is_number() => None,
             Self::Document if ty == Type::Jsonb => {
                 let document = text(json).and_then(|it| Value::parse(&it, ty).ok());
                 match document.map(|it| it.to_string()) {
@@ -206,12 +224,25 @@ impl Written {
         };
         converted.map(Cow::from).ok_or(match self {
             Self::Days => "is not a number of days",
-            Self::Time(_) => "is not a time",
+            Self::Time(_) | Self::TimeOfDay(_) => "is not a time",
             Self::Document => "is not a string that holds JSON",
-            Self::Bytes => "is bytes, and not a number; make the column a TEXT",
+            Self::Bytes | Self::Bits { .. } => "is bytes, and not a number; make the column a TEXT",
             _ => "is not a decimal in base 64",
         })
     }
+}
+
+/// A JSON string, as PostgreSQL writes a `TIME`. MySQL's may be negative, or longer than a day.
+fn time_of_day(json: &str, unit: EpochUnit) -> Option<String> {
+    let nanos = json.parse::<i64>().ok()?.checked_mul(unit.nanoseconds())?;
+    let sign = if nanos < 0 { "-" } else { "" };
+    let length = std::time::Duration::from_nanos(nanos.unsigned_abs());
+    let (seconds, fraction) = (length.as_secs(), format!(".{:09}", length.subsec_nanos()));
+    let (hours, minutes, seconds) = (seconds / 3600, seconds / 60 % 60, seconds % 60);
+    let fraction = fraction.trim_end_matches(['0', '.']);
+    Some(format!(
+        "\"{sign}{hours:02}:{minutes:02}:{seconds:02}{fraction}\""
+    ))
 }
 
 /// Takes the other spellings that can mean only one thing.
@@ -247,7 +278,7 @@ pub fn is_json(text: &str) -> bool {
     serde_json::from_str::<IgnoredAny>(text).is_ok()
 }
 
-fn is_number(json: &str) -> bool {
+pub fn is_number(json: &str) -> bool {
     json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
 }
 

@@ -28,14 +28,14 @@ struct Written {
 impl Written {
     fn fetched(&self) -> Fetched<'_> {
         let [key, value] = [&self.key, &self.value].map(|it| it.as_deref().map(str::as_bytes));
-        let has_old_key = false;
+        let updates_key = false;
         Fetched::made_up(
             self.partition,
             self.message,
             Raw {
                 key,
                 value,
-                has_old_key,
+                updates_key,
             },
         )
     }

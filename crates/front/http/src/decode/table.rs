@@ -178,7 +178,7 @@ impl Builder {
             Type::Date => Self::Date(Date32Builder::with_capacity(INITIAL_ROWS)),
             Type::Timestamp | Type::TimestampTz => Self::Timestamp(
                 TimestampMicrosecondBuilder::with_capacity(INITIAL_ROWS).with_data_type(ty.arrow()),
-                stream.mapping.epoch.unit_of(&column.name),
+                stream.mapping.unit_of(&column.name),
             ),
             Type::Text => Self::Text(StringBuilder::with_capacity(INITIAL_ROWS, 0)),
             _ => Self::Parsed(Parsed::new(ty)),

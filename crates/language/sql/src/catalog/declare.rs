@@ -138,9 +138,7 @@ fn is_read_otherwise(
     let quotes = |it: &Topic| (it.spelling.message_key).filter(|it| *it != MessageKey::Other);
     match column.ty {
         _ if differs(mappings.map(|it| Some(it.path_of(&column.name)))) => true,
-        Type::Timestamp | Type::TimestampTz => {
-            differs(mappings.map(|it| it.epoch.unit_of(&column.name)))
-        }
+        Type::Timestamp | Type::TimestampTz => differs(mappings.map(|it| it.unit_of(&column.name))),
         Type::Decimal { .. } => differs(topics.map(decimals)),
         Type::Jsonb => differs(topics.map(is_plain)),
         Type::Text | Type::Char(_) => is_whole_key && differs(topics.map(quotes)),

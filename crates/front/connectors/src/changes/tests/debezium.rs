@@ -9,8 +9,8 @@ use super::*;
 /// The source's type | the column's | the schema's type | its name | the JSON | the source's value | the
 /// option that it needs without a schema. Decimals have the scale 2.
 const VALUES: &str = r#"
-postgresql TIMESTAMP    | TIMESTAMP   | int64  | io.debezium.time.MicroTimestamp | 1529507596945104 | 2018-06-20 15:13:16.945104 | epoch = 'us'
-postgresql TIMESTAMP(3) | TIMESTAMP   | int64  | io.debezium.time.Timestamp | -1500 | 1969-12-31 23:59:58.5 | epoch = 'ms'
+postgresql TIMESTAMP    | TIMESTAMP   | int64  | io.debezium.time.MicroTimestamp | 1529507596945104 | 2018-06-20 15:13:16.945104 | epoch = 'v=us'
+postgresql TIMESTAMP(3) | TIMESTAMP   | int64  | io.debezium.time.Timestamp | -1500 | 1969-12-31 23:59:58.5 | epoch = 'v=ms'
 postgresql TIMESTAMP    | TIMESTAMP   | string | io.debezium.time.IsoTimestamp | "2019-07-09T02:28:57.123456Z" | 2019-07-09 02:28:57.123456 |
 postgresql TIMESTAMPTZ  | TIMESTAMPTZ | string | io.debezium.time.ZonedTimestamp | "2018-06-20T13:37:03.000000Z" | 2018-06-20 13:37:03+00 |
 postgresql DATE         | DATE        | int32  | io.debezium.time.Date | 17702 | 2018-06-20 |
@@ -24,7 +24,7 @@ postgresql NUMERIC      | NUMERIC     | string | | "12.34" | 12.34 |
 postgresql FLOAT8       | FLOAT8      | double | | "Infinity" | Infinity |
 postgresql JSONB        | JSONB       | string | io.debezium.data.Json | "{\"a\": 1}" | {"a": 1} |
 postgresql JSONB        | TEXT        | string | io.debezium.data.Json | "null" | null |
-mysql DATETIME          | TIMESTAMP   | int64  | io.debezium.time.Timestamp | 1529476623000 | 2018-06-20 06:37:03 | epoch = 'ms'
+mysql DATETIME          | TIMESTAMP   | int64  | io.debezium.time.Timestamp | 1529476623000 | 2018-06-20 06:37:03 | epoch = 'v=ms'
 mysql DATETIME          | TIMESTAMP   | int64  | org.apache.kafka.connect.data.Timestamp | 0 | 1970-01-01 00:00:00 |
 mysql TIMESTAMP         | TIMESTAMP   | string | io.debezium.time.ZonedTimestamp | "2018-06-20T13:37:03Z" | 2018-06-20 13:37:03 |
 mysql TINYINT(1)        | BOOLEAN     | int16  | | 1 | t |
@@ -32,8 +32,8 @@ mysql TINYINT(1)        | BOOLEAN     | int16  | | 0 | f |
 mysql YEAR              | INT         | int32  | io.debezium.time.Year | 1981 | 1981 |
 mysql ENUM              | TEXT        | string | io.debezium.data.Enum | "1234" | 1234 |
 mysql DECIMAL(9,2)      | DECIMAL(9,2) | double | | 12.5 | 12.50 |
-sqlserver DATETIME2     | TIMESTAMP   | int64  | io.debezium.time.NanoTimestamp | 1529507596945104700 | 2018-06-20 15:13:16.945105 | epoch = 'ns'
-sqlserver DATETIME      | TIMESTAMPTZ | int64  | io.debezium.time.Timestamp | 1529476623997 | 2018-06-20 06:37:03.997+00 | epoch = 'ms'
+sqlserver DATETIME2     | TIMESTAMP   | int64  | io.debezium.time.NanoTimestamp | 1529507596945104700 | 2018-06-20 15:13:16.945105 | epoch = 'v=ns'
+sqlserver DATETIME      | TIMESTAMPTZ | int64  | io.debezium.time.Timestamp | 1529476623997 | 2018-06-20 06:37:03.997+00 | epoch = 'v=ms'
 sqlserver DATETIMEOFFSET | TIMESTAMPTZ | string | io.debezium.time.ZonedTimestamp | "2018-06-20T15:13:16.9451047+02:00" | 2018-06-20 13:13:16.945105+00 |
 sqlserver BIT           | BOOLEAN     | boolean | | true | t |
 sqlserver UNIQUEIDENTIFIER | UUID     | string | | "6F9619FF-8B86-D011-B42D-00C04FC964FF" | 6f9619ff-8b86-d011-b42d-00c04fc964ff |
@@ -134,7 +134,7 @@ fn a_null_in_an_update_of_a_key_is_doubted_only_if_its_source_may_leave_arrays_o
         ));
         let message = message(Form::Event, connector, Json::Null, None);
         let raw = Raw {
-            has_old_key: true,
+            updates_key: true,
             ..raw(None, Some(&message))
         };
         changes.read_after(raw, &mut None).is_ok()

@@ -1,0 +1,39 @@
+# Debezium sent one value for another
+
+**How it showed.** A tester of the connectors ran Debezium 3.7 against PostgreSQL 15, with its default settings. Rows vanished, or got NULLs and times in 1970, and the rejects were mostly empty.
+
+**The cause.** The reader was written from Debezium's tables of types, and trusted each event by itself. But the real one, and Kafka's converter, write stand-ins that are valid values, and split an update of a key in two.
+
+**The rule.** A value is doubted for what its schema or its source says, and never for how it looks. Its reject names the setting that cures it, and the option by which the table vouches for it.
+
+| At the source | The table held | Now |
+|---|---|---|
+| NULL under `DEFAULT now()` | 1970-01-01 | A value that equals its nullable field's default needs `defaults = 'exact'`. |
+| A `TEXT[][]` | Addresses of Java's objects | An array of texts needs `arrays = 'flat'`. |
+| A `DATE` or a `TIMESTAMP(3)` without a schema, under `epoch = 'us'` | January 1970 | One unit for all columns does not serve a whole event. Each column must be named. |
+| Infinity, in nanoseconds | The year 2262 | The two extreme integers are rejected. |
+| A `TIME`, for a `TEXT` | Nothing, with no remedy | It is written as PostgreSQL does. |
+| A large unchanged domain over `INT[]`, or `VARBIT` | NULL | Every null that would replace an array or long bits is doubted. A schema does not show a domain. |
+| A column is renamed | NULL at each update | An event that lacks a field for a value in its row is rejected. |
+| A key changes in a row with a large text | No row | [Both halves](../crates/front/connectors/src/changes/key_updates.rs) are rejected, by their common LSN. A fetch waits up to 500 ms for the second. |
+| `SET id = id + 1` under a deferrable key | One row of ten | A row that leaves a key spares one that has other values, or that has arrived there on top of it in the same transaction and fetch. |
+| `fields = 'changed = __source_ts_ms'` beside `epoch` | January 1970 | The unit goes by the field's name. |
+
+The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand_ins.py) and [the unit tests](../crates/front/connectors/src/changes/tests/stand_ins.rs). Their events are written by hand, after the real ones.
+
+**The cost.** Sound sources with defaults, arrays of texts or one `epoch` have rows rejected until their tables say more. An update of a key reads its rows, as does every event of a table with a column that its source lacks.
+
+## Not chosen
+
+- Rejecting times in early 1970, or texts that start with `[Ljava`. That needs no new option, but refuses true values for good, and misses milliseconds that have become microseconds.
+- Filling a placeholder from the row that the table holds. After one rejected update that row is out of date, and its value would be passed on as if the source had sent it.
+- Comparing only the old row under a deferrable key, which was the first draft. It deletes a newcomer that equals its neighbour.
+- Sparing every row that arrived earlier in the transaction. That leaves a row behind when two keys are swapped through a third, which is far more common.
+
+## What cannot be fixed
+
+In each case two sources give the same bytes in the topic, and a table sees nothing else. Refusing them would refuse every source of that kind. [The manual](../docs/change-capture.md#what-a-topic-does-not-say) has the settings that make them differ.
+
+- **`TRUNCATE`.** By default Debezium writes nothing for it, so a source that is truncated equals one that is idle. A later insertion of a key that has a row is no proof, since Debezium repeats events after each restart, and it is not reported.
+- **NaN and the infinities** of a `NUMERIC` are null, as NULL is. The first such null is applied, and the rejects say what it may be.
+- **A time's unit changes, without schemas.** Naming the column vouches for its type, and no event says when that stops being true. Flattened rows have no mark of their source, so one unit for all still serves them.

@@ -1,0 +1,98 @@
+"""Events that say less than their source did. See journal/bug-debezium-stand-ins.md."""
+
+import json
+from typing import Any
+
+import pytest
+
+from support.change_events import new_table
+from support.harness import PATIENCE, Cluster, Kafka
+from support.topics import Topic
+
+Event = tuple[str, dict[str, Any], int]
+"""Its op, its row and its LSN. The halves of an update of a key have the ops `leaves` and `arrives`."""
+HEADERS = {"leaves": "__debezium.newkey", "arrives": "__debezium.oldkey"}
+LAST = -1
+
+
+class Followed:
+    def __init__(self, cluster: Cluster, kafka: Kafka, kind: str, options: str = "") -> None:
+        self.cluster, self.topic, self.rounds = cluster, Topic(kafka, partitions=1), 0
+        source = f"kafka_topic = '{self.topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+        self.name = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
+
+    def after(self, *events: Event) -> list[tuple[Any, ...]]:
+        """The rows, once these events have been copied from one batch of the topic."""
+        self.rounds += 1
+        producer = self.topic.new_producer({"linger.ms": 60_000})
+        for op, row, lsn in [*events, ("c", {"id": LAST * self.rounds, "v": "0"}, 0)]:
+            is_deletion = op == "leaves"
+            value = {
+                "op": {"leaves": "d", "arrives": "c"}.get(op, op),
+                "before" if is_deletion else "after": row,
+                "source": {"connector": "postgresql", "lsn": lsn, "txId": self.rounds},
+            }
+            key, headers = json.dumps({"id": row["id"]}), {HEADERS[op]: b"{}"} if op in HEADERS else {}
+            for body in [json.dumps(value), *[None] * is_deletion]:
+                producer.produce(self.topic.name, body, key, partition=0, headers=headers)
+        assert producer.flush(PATIENCE) == 0
+        self.cluster.await_rows(f"SELECT min(id) FROM {self.name}", [(LAST * self.rounds,)])
+        return list(self.cluster.sql(f"SELECT id, v::text FROM {self.name} WHERE id > 0 ORDER BY id"))
+
+    def await_rejects(self, text: str, count: int = 1) -> None:
+        self.cluster.await_rows(f"SELECT count(*) FROM {self.name}_rejected WHERE strpos(error, '{text}') > 0", [(count,)])
+
+
+def moves(old: int, new: int, value: str | None, lsn: int) -> list[Event]:
+    return [("leaves", {"id": old, "v": value}, lsn), ("arrives", {"id": new, "v": value}, lsn)]
+
+
+@pytest.mark.parametrize("values", ["abc", "aaa"])
+def test_rows_that_shift_under_a_deferrable_key_all_stay(cluster: Cluster, kafka: Kafka, values: str) -> None:
+    table = Followed(cluster, kafka, "TEXT")
+    table.after(*(("r", {"id": at, "v": it}, 1) for at, it in enumerate(values, 1)))
+    shifted = table.after(*(event for at, it in enumerate(values, 1) for event in moves(at, at + 1, it, 1 + at)))
+    assert shifted == list(enumerate(values, 2))
+
+
+def test_a_row_that_leaves_its_key_in_a_later_fetch_spares_the_newcomer(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
+    table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1), *moves(1, 2, "a", 2))
+    assert table.after(*moves(2, 3, "b", 3)) == [(2, "a"), (3, "b")]
+    table.await_rejects("deferrable")
+
+
+def test_keys_that_are_swapped_through_a_third_leave_nothing_behind(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
+    table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1))
+    assert table.after(*moves(1, 9, "a", 2), *moves(2, 1, "b", 3), *moves(9, 2, "a", 4)) == [(1, "b"), (2, "a")]
+
+
+def test_a_row_that_cannot_be_put_under_its_new_key_stays_under_its_old_one(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT")
+    table.after(("r", {"id": 1, "v": "long"}, 1), ("r", {"id": 2, "v": "short"}, 1))
+    assert table.after(*moves(1, 11, "__debezium_unavailable_value", 2), *moves(2, 12, "short", 3)) == [
+        (1, "long"),
+        (12, "short"),
+    ]
+    table.await_rejects("stays under its old key")
+    table.await_rejects("REPLICA IDENTITY FULL")
+
+
+def test_a_column_that_the_source_has_renamed_keeps_its_value(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT")
+    assert table.after(("r", {"id": 1, "v": "a"}, 1), ("u", {"id": 1, "w": "a"}, 2)) == [(1, "a")]
+    table.await_rejects("renamed")
+
+
+def test_a_null_that_may_be_nan_is_applied_and_reported_once(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "NUMERIC")
+    assert table.after(("c", {"id": 1, "v": None}, 1), ("c", {"id": 2, "v": None}, 2)) == [(1, None), (2, None)]
+    table.await_rejects("NaN")
+
+
+def test_a_rejected_array_is_applied_once_the_table_vouches_for_it(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "JSONB")
+    assert table.after(("c", {"id": 1, "v": ["a"]}, 1)) == []
+    cluster.sql(f"ALTER TABLE {table.name} SET (arrays = 'flat')")
+    assert table.after() == [(1, '["a"]')]
