@@ -30,6 +30,12 @@ The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand
 - Comparing only the old row under a deferrable key, which was the first draft. It deletes a newcomer that equals its neighbour.
 - Sparing every row that arrived earlier in the transaction. That leaves a row behind when two keys are swapped through a third, which is far more common.
 
+## What is left
+
+Only an update of a key is compared with its row. So under a deferrable key, inserting a row and then deleting the one that had its key still deletes both.
+Comparing every deletion would read a row for each, and keep a deleted row whenever one of its updates had been rejected.
+Rows that differ only in their keys, in `JSONB` or in a NULL are told apart only within one fetch.
+
 ## What cannot be fixed
 
 In each case two sources give the same bytes in the topic, and a table sees nothing else. Refusing them would refuse every source of that kind. [The manual](../docs/change-capture.md#what-a-topic-does-not-say) has the settings that make them differ.

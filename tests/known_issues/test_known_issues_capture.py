@@ -18,3 +18,9 @@ UNSAID = {
 def test_a_table_equals_its_source_or_rejects_the_event(cluster: Cluster, kafka: Kafka, case: str) -> None:
     kind, events, rows = UNSAID[case]
     check_captured(cluster, kafka, kind, "", events, rows)
+
+
+@known_issue("only an update of a key is compared with its row")
+def test_the_deletion_of_a_row_spares_another_that_has_taken_its_deferrable_key(cluster: Cluster, kafka: Kafka) -> None:
+    events = [put(1), put(2), {"op": "d", "before": {"id": 1, "v": 1}, "source": {"connector": "postgresql"}}]
+    check_captured(cluster, kafka, "INT", ", replica_identity = 'full'", events, [("2",)])
