@@ -94,5 +94,6 @@ def test_a_null_that_may_be_nan_is_applied_and_reported_once(cluster: Cluster, k
 def test_a_rejected_array_is_applied_once_the_table_vouches_for_it(cluster: Cluster, kafka: Kafka) -> None:
     table = Followed(cluster, kafka, "JSONB")
     assert table.after(("c", {"id": 1, "v": ["a"]}, 1)) == []
+    table.await_rejects("several dimensions")
     cluster.sql(f"ALTER TABLE {table.name} SET (arrays = 'flat')")
-    assert table.after() == [(1, '["a"]')]
+    cluster.await_rows(f"SELECT v FROM {table.name} WHERE id = 1", [(["a"],)])
