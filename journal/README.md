@@ -381,6 +381,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: stalls and memory
 
+- [The staleness metric left out the subscribers](bug-staleness-metric.md)
 - [Four small Arrow bodies froze a gateway's HTTP](bug-arrow-bomb.md)
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)

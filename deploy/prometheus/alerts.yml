@@ -24,7 +24,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Results are {{ $value | humanizeDuration }} old.
-          action: The console names the node that is waited for. If all workers are busy, add some.
+          action: The console names the node or the view that is waited for. If all workers are busy, add some.
 
       - alert: SkewproofNoCoordinator
         expr: max by (job) (skewproof_coordinator_up) == 0

@@ -63,6 +63,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
             },
             checkpoint_repairs: heard.report.repairs,
             admission: heard.report.admission,
+            subscribers_staleness: heard.report.subscribers_staleness.clone(),
             streams: match dead {
                 true => BTreeMap::new(),
                 false => heard.report.streams.clone(),

@@ -43,6 +43,7 @@ mod records;
 mod remote;
 mod sinks;
 mod snapshot;
+mod staleness;
 mod streams;
 mod submission;
 mod subscriptions;
@@ -104,6 +105,7 @@ struct Shared {
     pins: Pins,
     polls: Polls,
     slow_readers: Arc<Backlogs>,
+    staleness: staleness::Staleness,
     memory: Arc<memory::Pool>,
     pools: Pools,
     batches: batches::Batches,
@@ -203,6 +205,7 @@ impl Client {
             pins,
             polls,
             slow_readers: Arc::default(),
+            staleness: staleness::Staleness::default(),
             memory: Arc::default(),
             pools: Pools::new(),
             batches: batches::Batches::default(),
@@ -256,6 +259,8 @@ impl Client {
                 state = changes.changed() => {
                     self.0.pins.report();
                     self.report_lag(&state);
+                    let ages = self.0.staleness.by_view(self.0.endpoint.host().wall_micros());
+                    self.0.endpoint.report().subscribers_staleness = ages;
                     self.note_versions(&state);
                 }
                 // Replies go straight to their callers, and only other gateways call a gateway.

@@ -31,6 +31,7 @@ use crate::lanes::{self, Moved};
 use crate::pins::{Pin, Pinned};
 use crate::producers::Producers;
 use crate::remote::{Provider, Reader};
+use crate::staleness::Published;
 use crate::{Client, Marker, halted, readable};
 
 /// Subscribers on their way to a series of rounds. Each belongs to a client's connection or a kept read, so the limits
@@ -194,6 +195,7 @@ impl Target {
         let view_name = self.view().map(|view| view.name.clone());
         let pinned = self.pinned();
         let lane = self.lane();
+        let measured = self.measure(&client);
         loop {
             if !failed.is_empty() {
                 // A view that has been replaced may never be whole again.
@@ -202,6 +204,7 @@ impl Target {
             let idle = self.is_idle();
             (published, later) = (published.filter(|_| !idle), later.filter(|_| !idle));
             failed.retain(|_| !idle);
+            measured.set(published.as_ref().map(Pin::time_micros));
             if idle && let Self::Producers(producers) = &mut self {
                 // Otherwise the rows of streams that are dropped meanwhile would stay for ever.
                 *producers = Producers::default();
@@ -239,6 +242,8 @@ impl Target {
             let pin = later
                 .take()
                 .unwrap_or_else(|| client.0.pins.pin_newest(|_| pinned));
+            // Subscribers that have come from another lane are already waiting for this one's first round.
+            measured.set(Some(published.as_ref().unwrap_or(&pin).time_micros()));
             self.move_subscribers(&client, &pin.state);
             self.move_selections(&client);
             let (asked_ms, asked_at) = (pin.age_ms(), Instant::now());
@@ -264,6 +269,14 @@ impl Target {
                 }
             }
         }
+    }
+
+    /// Has the gateway report this lane's staleness, unless it lags by design, as paced and polled ones do.
+    fn measure(&self, client: &Client) -> Published {
+        let view = self
+            .view()
+            .filter(|_| lanes::class(self.lane()) == Class::Prompt);
+        view.map_or_else(Published::default, |it| client.0.staleness.add_lane(it.id))
     }
 
     fn end(mut self, client: &Client, mut requests: UnboundedReceiver<Subscribe>, error: SqlError) {

@@ -494,6 +494,8 @@ pub struct NodeReport {
     pub is_short_of_memory: bool,
     /// A gateway's ingest counters.
     pub admission: Option<Admission>,
+    /// The age in seconds of the results that a gateway's subscribers have, for its stalest views.
+    pub subscribers_staleness: BTreeMap<ViewId, f64>,
     /// What a gateway has to say about streams, by their ids.
     pub streams: BTreeMap<u64, StreamReport>,
     /// The damaged copies of the log that this node has met, and that are damaged still.

@@ -74,6 +74,8 @@ pub struct NodeStatus {
     pub checkpoint_repairs: u64,
     /// What a gateway has taken in.
     pub admission: Option<Admission>,
+    /// The age in seconds of the results that a gateway's subscribers have, for its stalest views.
+    pub subscribers_staleness: BTreeMap<ViewId, f64>,
     /// What a gateway has to say about streams, by their ids. A silent gateway says nothing.
     pub streams: BTreeMap<u64, StreamReport>,
 }

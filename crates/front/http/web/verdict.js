@@ -31,7 +31,7 @@ function faults(status) {
 }
 
 /** What stale results are waiting for. */
-function waits({ nodes, version, staleness_seconds, version_age_seconds }, isExplained) {
+function waits({ nodes, views: all, version, staleness_seconds, version_age_seconds }, isExplained) {
   const otherwise = (text) => (isExplained ? [] : [text]);
   if (staleness_seconds <= FRESH_SECONDS) return otherwise("the cluster keeps up, but this view, query or connection is slow");
   const found = [];
@@ -44,6 +44,8 @@ function waits({ nodes, version, staleness_seconds, version_age_seconds }, isExp
     const advice = found.length || nodes.some(isDown) ? "" : ": check the log";
     found.unshift(`no version has been logged for ${duration(version_age_seconds)}${advice}`);
   }
+  const slow = all.filter((view) => view.subscribers_staleness_seconds > FRESH_SECONDS);
+  if (slow.length && !found.length && !isExplained) found.push(`some subscriptions to ${names(slow)} are behind`);
   return found.length ? found : otherwise("saved records are waiting for a router");
 }
 

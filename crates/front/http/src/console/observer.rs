@@ -6,9 +6,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
-use skewproof_control::Migration;
+use skewproof_control::{Migration, ViewState, timing};
 use skewproof_gateway::{Client, ClusterSummary, ErrorSource, StreamHealth, ViewSummary};
-use skewproof_net::{PlanStatus, Status, ViewStatus};
+use skewproof_net::{NodeStatus, PlanStatus, Status, ViewStatus};
 use tokio::sync::Mutex;
 
 use super::connections::{self, LongRunning};
@@ -80,21 +80,35 @@ impl Observer {
 }
 
 impl Observation {
-    /// How old a saved record can be and still be missing from a view that has all its cells.
+    /// How old a saved record can be and still be missing from a view that has all its cells, or from its subscribers' results.
     /// A view that has been left behind counts only if it is critical.
     ///
     /// It errs on the high side, because word of the workers' progress travels by heartbeat.
     pub fn staleness_seconds(&self) -> f64 {
-        // Silent gateways are left out, because their last reported lag would never change.
-        let heard = self
-            .status
-            .nodes
-            .iter()
-            .filter(|node| node.state != "silent");
-        let lags = heard.filter_map(|node| Some(node.admission?.lag_seconds));
+        let lags = (self.heard_nodes()).filter_map(|node| Some(node.admission?.lag_seconds));
+        let counted = self.summary.views.iter().filter(|view| {
+            let left_behind_after = timing::LEFT_BEHIND_AFTER.as_secs_f64();
+            let keeps_up = self
+                .view(view)
+                .is_some_and(|it| it.lag_seconds <= left_behind_after);
+            view.options.is_critical() || (keeps_up && view.state == ViewState::Live)
+        });
+        let lags = lags.chain(counted.map(|view| self.subscribers_staleness_seconds(view)));
         let critical = (self.summary.views.iter()).filter(|it| it.options.is_critical());
         let lags = lags.chain(critical.filter_map(|it| Some(self.view(it)?.lag_seconds)));
         lags.fold(self.summary.applied_age_seconds, f64::max)
+    }
+
+    /// The age of the oldest results that a view's subscribers have, on any gateway. It is 0 if there are none.
+    pub fn subscribers_staleness_seconds(&self, view: &ViewSummary) -> f64 {
+        let all = self.heard_nodes().map(|node| &node.subscribers_staleness);
+        let ages = all.filter_map(|it| it.get(&view.provider.id).copied());
+        ages.fold(0.0, f64::max)
+    }
+
+    /// Silent nodes are left out, because what they reported last would never change.
+    fn heard_nodes(&self) -> impl Iterator<Item = &NodeStatus> {
+        (self.status.nodes.iter()).filter(|node| node.state != "silent")
     }
 
     /// The damaged copies of the log. This gateway's own are known even if no coordinator can read the log.

@@ -52,6 +52,7 @@ struct ViewReport<'a> {
     is_inner: bool,
     /// Its lag and its costs, unless no coordinator answered.
     status: Option<&'a ViewStatus>,
+    subscribers_staleness_seconds: f64,
     columns: Vec<ColumnReport<'a>>,
     axes: &'a [(String, usize)],
     /// The worker of each cell. There are none while the view is being backfilled.
@@ -178,6 +179,7 @@ impl<'a> ViewReport<'a> {
             is_table: view.table().is_some(),
             is_inner: inner.contains(&view.name),
             status: seen.view(summary),
+            subscribers_staleness_seconds: seen.subscribers_staleness_seconds(summary),
             columns: columns.collect(),
             axes: grid.as_ref().map_or(&[], |grid| &grid.axes),
             cells: workers.map(Option::as_deref).collect(),
