@@ -61,6 +61,7 @@ These twelve explain most of the design. Read them in this order.
 - [Rows that freeze](frozen-rows.md): single rows in packed segments, against pages, groups, Parquet and an LSM tree.
 - [Frozen rows at scale](frozen-rows-at-scale.md): one directory in place of a filter for each segment, old jobs that turn hot, and steps.
 - [Why large runs with frozen rows did not finish](frozen-rows-under-load.md): directories that filled memory, new machines that read every segment, and a deadlock.
+- [Taking a range's step ahead of time](steps-ahead-of-time.md): a shadow of the cell, against results in parts and thawing beforehand.
 - [Attaching a lost cell](attaching.md): a recovery that reads no frozen row, and a disk that is full.
 
 ### The cost of the main job

@@ -88,6 +88,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
                 state_bytes: work.state_bytes,
                 frozen_bytes: work.frozen_bytes,
+                prepared_steps: work.prepared_steps,
                 cells: work.cells,
             })
         }));

@@ -609,6 +609,8 @@ pub struct ViewWork {
     pub stored_rows: u64,
     /// The size of the segments that hold its frozen rows.
     pub frozen_bytes: u64,
+    /// How many steps of its range its cells have taken ahead of time.
+    pub prepared_steps: u64,
     /// The number of those cells.
     pub cells: u64,
     /// The plan of the newest pending in-place repartition, and an estimate of the time needed to

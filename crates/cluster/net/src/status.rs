@@ -154,6 +154,8 @@ pub struct WorkerStatus {
     pub state_bytes: u64,
     /// The size of their segments.
     pub frozen_bytes: u64,
+    /// How many steps of the view's range those cells have taken ahead of time.
+    pub prepared_steps: u64,
     /// Cells held, including those being built and those kept for old versions.
     pub cells: u64,
 }

@@ -37,6 +37,7 @@ use crate::hosted::{CutInfo, Done, Hosted, Input};
 use crate::limits::{self, Footprint};
 use crate::reads::{CellRead, ReadSlice};
 use crate::schedule::{FairQueue, Kind};
+use crate::task::TaskCost;
 
 /// A view's first cells are sampled once they take one part in this many of the memory limit.
 const SAMPLED_IN_BACKFILL_DIVISOR: u64 = 4;
@@ -316,6 +317,9 @@ impl Cells {
                 awaited = partitions.clone().collect();
                 awaiting.push(id);
             }
+            hosted.suits_shadow = hosted.frozen.rows > 0
+                && !hosted.program.view().ranges.is_empty()
+                && !(layout.dependents()).any(|it| it.sources().contains(&hosted.view));
             let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
             let view = self.views.entry(hosted.view).or_default();
             let upstream = || skewproof_control::Upstream::of(&layout.views[&hosted.view], layout);
@@ -530,6 +534,9 @@ impl Cells {
         let Some(hosted) = self.cells.get_mut(&cell).filter(|it| it.has(input)) else {
             return Ok(None);
         };
+        if input == Input::History && !hosted.has_load() {
+            return self.run_shadow(kind, cell, host);
+        }
         let (running, started, timer) = (hosted.running(), host.now(), Instant::now());
         let (slice, task_time) = (hosted.task_cost.begin_slice(host), hosted.task_cost.time);
         let may_go_on = || {
@@ -553,6 +560,7 @@ impl Cells {
         if let Some(Done::Version { rows, bytes, .. }) = done {
             work.records += rows as u64;
             work.bytes += bytes as u64;
+            work.prepared_steps += std::mem::take(&mut hosted.shadowing.takeovers);
             hosted.inserted.0 += rows;
         }
         let (time, is_version) = (timer.elapsed(), running.unwrap_or(input) == Input::Version);
@@ -572,6 +580,31 @@ impl Cells {
             was_resumed: running.is_some(),
             task_time,
             done,
+        }))
+    }
+
+    /// Gives one slice to a cell's shadow. The cell itself may be in the middle of a task.
+    fn run_shadow(
+        &mut self,
+        kind: Kind,
+        cell: CellId,
+        host: &dyn Host,
+    ) -> anyhow::Result<Option<Slice>> {
+        let hosted = self.cells.get_mut(&cell).expect("it has work");
+        let (view, started, timer) = (hosted.view, host.now(), Instant::now());
+        let slice = TaskCost::default().begin_slice(host);
+        let Some(outcome) = contain(|| hosted.shadowing.run(|| slice.may_go_on(host))) else {
+            self.drop_view(view, Setback::Panic);
+            return Ok(None);
+        };
+        outcome?;
+        self.views.entry(view).or_default().work.build_seconds += timer.elapsed().as_secs_f64();
+        self.ready[kind as usize].charge(view, host.now() - started);
+        Ok(Some(Slice {
+            cell,
+            was_resumed: false,
+            task_time: Duration::ZERO,
+            done: None,
         }))
     }
 

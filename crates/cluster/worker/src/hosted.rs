@@ -35,6 +35,7 @@ use crate::derived::DerivedInput;
 use crate::repartition::Repartition;
 use crate::resync::{Resync, insert_netted};
 use crate::sampling::Sampling;
+use crate::shadowing::{Missed, Shadowing};
 use crate::task::TaskCost;
 
 /// No row is expected to be inserted faster than this.
@@ -46,7 +47,7 @@ const FEW_BLANK_ROWS: usize = 256 << 10;
 /// So many may always be gained or thawed.
 const FEW_SHED_ROWS: usize = 16 << 10;
 /// Nor does it shed and gain more rows than fill half its allowance, at about this size each.
-const ROW_BYTES: usize = 128;
+pub const ROW_BYTES: usize = 128;
 /// About what it takes to thaw a row, and to pass over one in a block that is read.
 const SECONDS_A_THAWED_ROW: f64 = 1e-6;
 const SECONDS_A_PASSED_ROW: f64 = 100e-9;
@@ -167,6 +168,9 @@ pub struct Hosted {
     pub frozen: FrozenSize,
     /// `None` if no more of its rows may freeze.
     pub allowance: Option<Allowance>,
+    pub shadowing: Shadowing,
+    /// Whether it has a range and frozen rows, and no other view reads its changes. None could follow it to a shadow.
+    pub suits_shadow: bool,
     sampling: Sampling,
     pub task_cost: TaskCost,
     pub readers: Readers,
@@ -210,6 +214,8 @@ impl Hosted {
             freezable_bytes: 0,
             frozen: FrozenSize::default(),
             allowance: None,
+            shadowing: Shadowing::default(),
+            suits_shadow: false,
             sampling: Sampling::default(),
             task_cost: TaskCost::default(),
             readers: BTreeMap::new(),
@@ -381,10 +387,25 @@ impl Hosted {
     pub fn has(&self, input: Input) -> bool {
         match input {
             Input::Version => self.has_version(),
-            Input::History => {
-                !self.loads.is_empty()
-                    && self.attachment.as_ref().is_none_or(|it| it.cell.is_some())
-            }
+            Input::History => self.has_load() || self.shadowing.has_work(),
+        }
+    }
+
+    pub fn has_load(&self) -> bool {
+        !self.loads.is_empty() && self.attachment.as_ref().is_none_or(|it| it.cell.is_some())
+    }
+
+    /// Whether it may have a shadow, which gets only the input that comes in versions.
+    fn may_have_shadow(&self) -> bool {
+        let is_filled = !self.takes_history && self.applied >= self.from && self.resync.is_none();
+        is_filled && self.until == Version::MAX && self.suits_shadow
+    }
+
+    fn review_shadowing(&mut self) {
+        let allowance = self.allowance.as_ref().filter(|_| self.may_have_shadow());
+        match self.contents.as_mut().zip(allowance) {
+            Some((it, allowance)) => self.shadowing.review(&mut it.cell, self.applied, allowance),
+            None => self.shadowing.cancel(),
         }
     }
 
@@ -462,6 +483,7 @@ impl Hosted {
                 self.applied = cut.version;
                 self.queue.pop_front();
                 self.survey();
+                self.review_shadowing();
             }
             Done::Load {
                 loading: Loading::Unfinished,
@@ -499,15 +521,36 @@ impl Hosted {
             attachment.hold_back(&mut sections);
         }
         sections.sort_by_key(|section| section.alias);
-        let gained = Vec::from_iter(std::mem::take(&mut next.gained).into_values());
+        let gained = Rc::new(Vec::from_iter(
+            std::mem::take(&mut next.gained).into_values(),
+        ));
+        let sections = Rc::new(sections);
+        if !self.may_have_shadow() {
+            self.shadowing.cancel();
+        }
+        let missed = Missed {
+            version,
+            sections: sections.clone(),
+            gained: gained.clone(),
+        };
+        let shadow = self.shadowing.begin_version(cut.time_micros, missed);
         let early = self.resync.as_mut().and_then(|resync| {
             resync.before_version(&mut contents.cell, version);
             resync.early_part(version)
         });
         let resync = self.resync.take_if(|resync| resync.from <= version);
-        let allowance = self.allowance.clone();
+        let allowance = (self.allowance.clone()).map(|it| self.shadowing.share(it, &contents.cell));
         Ok(Some(Sliced::new(move || {
             let Contents { cell, freezer, .. } = &mut *contents;
+            let may_reseal = shadow.is_none() && resync.is_none();
+            match shadow.map(|it| it.finish()) {
+                Some(Ok(shadow)) => {
+                    cell.give_way_to(shadow.cell, version);
+                    *freezer = shadow.freezer;
+                }
+                Some(Err(error)) => return (contents, Err(error)),
+                None => {}
+            }
             cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
             let mut freeze = |cell: &mut Cell| freezer.end_task(cell, allowance.clone());
             if let Some(part) = early {
@@ -515,10 +558,10 @@ impl Hosted {
             }
             let done = apply(
                 cell,
-                (from, is_urgent),
+                (from, is_urgent, may_reseal),
                 cut,
                 &sections,
-                gained,
+                &gained,
                 resync,
                 freeze,
             );
@@ -604,11 +647,12 @@ impl Hosted {
             self.undo_bytes = cell.undo_bytes();
             self.pins = cell.pins().collect();
             (self.hot_bytes, self.frozen) = (cell.hot_bytes(), cell.frozen_size());
+            self.hot_bytes += self.shadowing.bytes();
             self.freezable_bytes = (self.allowance.as_ref()).map_or(0, |_| cell.freezable_bytes());
             self.spare_bytes = cell.spare_bytes() * usize::from(self.frozen.segments > 0);
             self.sampling.take_from(cell);
         }
-        let passing = self.netting_bytes() + self.task_cost.bytes();
+        let passing = self.netting_bytes() + self.task_cost.bytes() + self.shadowing.bytes();
         let held_back = self.attachment.as_ref().map_or(0, |it| it.bytes);
         (self.size.0 + passing + held_back, self.size.1)
     }
@@ -676,19 +720,20 @@ impl Hosted {
 /// Applies one version to a cell that answers reads from version `from` onwards.
 fn apply(
     cell: &mut Cell,
-    (from, is_urgent): (Version, bool),
+    (from, is_urgent, may_reseal): (Version, bool, bool),
     cut: Rc<CutInfo>,
     sections: &[Section],
-    gained: Vec<Repartition>,
+    gained: &[Repartition],
     resync: Option<Box<Resync>>,
     mut freeze: impl FnMut(&mut Cell),
 ) -> anyhow::Result<Done> {
     // All history has arrived by `from`. Sealing the version before again makes it exact, so the views
     // that read this one can be told what has changed since. But a cell that is resynced may have
     // answered for that version, and its subscriptions will ask what has changed since that answer.
+    // And a shadow is already past that version's time.
     let baseline = from.saturating_sub(1);
     let view = cell.program().view().id;
-    let needs_baseline = cut.hold.stride.before(cut.version, view) == baseline && resync.is_none();
+    let needs_baseline = cut.hold.stride.before(cut.version, view) == baseline && may_reseal;
     if let Some(resync) = resync {
         insert_netted(cell, resync.finish(), &mut freeze);
     }
@@ -699,15 +744,9 @@ fn apply(
         cell.seal(baseline);
     }
     cell.expire(cut.time_micros);
-    gained.into_iter().for_each(|it| it.take_over(cell));
+    gained.iter().for_each(|it| it.take_over(cell));
     cell.begin_era(cut.hold.era_of(view));
-    let mut rows = 0;
-    // The sections of one alias are inserted as one batch, so that their cache misses overlap.
-    for batch in sections.chunk_by(|a, b| a.alias == b.alias) {
-        let encoded = Vec::from_iter(batch.iter().map(|section| &section.rows[..]));
-        rows +=
-            (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
-    }
+    let rows = insert_sections(cell, sections)?;
     freeze(cell);
     cell.seal(cut.version);
     let pinned = &Vec::from_iter(cut.hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
@@ -715,6 +754,18 @@ fn apply(
     cell.retain(held_from.max(baseline).min(cut.version), pinned);
     let bytes = sections.iter().map(|section| section.rows.len()).sum();
     Ok(Done::Version { cut, rows, bytes })
+}
+
+/// Inserts sections that are sorted by alias, and returns how many rows they had.
+pub fn insert_sections(cell: &mut Cell, sections: &[Section]) -> anyhow::Result<usize> {
+    let mut rows = 0;
+    // The sections of one alias are inserted as one batch, so that their cache misses overlap.
+    for batch in sections.chunk_by(|a, b| a.alias == b.alias) {
+        let encoded = Vec::from_iter(batch.iter().map(|section| &section.rows[..]));
+        rows +=
+            (cell.insert_encoded(batch[0].alias, &encoded)).context("rows from another node")?;
+    }
+    Ok(rows)
 }
 
 #[cfg(test)]

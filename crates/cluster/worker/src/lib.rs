@@ -30,6 +30,9 @@ mod resync;
 mod sampling;
 mod schedule;
 mod senders;
+mod shadowing;
+#[cfg(test)]
+mod shadowing_tests;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -49,11 +49,13 @@ impl Repartition {
     }
 
     /// Makes the change, as part of the version that `cell` is applying.
-    pub fn take_over(self, cell: &mut Cell) {
-        self.shedding.inspect(|shedding| cell.shed(shedding));
+    pub fn take_over(&self, cell: &mut Cell) {
+        self.shedding
+            .as_ref()
+            .inspect(|shedding| cell.shed(shedding));
         if !self.inputs.is_empty() {
             cell.begin_history();
-            self.inputs.into_iter().for_each(|it| cell.insert(&it));
+            self.inputs.iter().for_each(|it| cell.insert(it));
             cell.end_history();
         }
     }

@@ -35,7 +35,7 @@ pub enum Kind {
     /// Loading history into a cell that replaces a lost one, for which a view waits.
     Recovery,
     Read,
-    /// Loading history for a backfill or a migration, while the old cells go on answering.
+    /// Loading history for a backfill or a migration, while the old cells go on answering, or preparing a shadow.
     Migration,
 }
 

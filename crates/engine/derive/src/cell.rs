@@ -67,7 +67,7 @@ impl Derivation {
         let new = request.new.map(read).transpose()?;
         let is_ordered = old
             .zip(new)
-            .is_none_or(|(old, new)| old.version() <= new.version());
+            .is_none_or(|(old, new)| new.earlier(old.version()).is_some());
         let latest = new.or(old).filter(|_| is_ordered).ok_or_else(gone)?;
         let sides = Sides { old, new, latest };
         let has_moves =

@@ -61,6 +61,9 @@ struct Args {
     /// Has each cell freeze rows to stay under this size.
     #[arg(long)]
     hot_mib: Option<usize>,
+    /// Has shadows take the range's steps. Their work is timed apart from the versions'.
+    #[arg(long, requires = "hot_mib")]
+    ahead: bool,
     #[command(flatten)]
     feed: Settings,
 }
@@ -73,11 +76,13 @@ enum Step {
     /// With decoding.
     Insert,
     Expire,
+    /// Making shadows, and expiring them.
+    Prepare,
 }
 
 #[derive(Default)]
 struct Totals {
-    times: [Duration; 5],
+    times: [Duration; 6],
     events: usize,
     bytes: usize,
     /// What each cell spent on each version.
@@ -107,12 +112,32 @@ struct Worker {
     snapshot: Vec<Page>,
     freezer: Freezer,
     allowance: Option<Allowance>,
+    /// With the time of its step.
+    shadow: Option<(Cell, i64)>,
 }
 
 impl Worker {
+    fn new(program: &Arc<Program>, hot_mib: Option<usize>) -> Self {
+        Self {
+            cell: Cell::new(Arc::clone(program)),
+            frames: vec![Vec::new(); program.view().aliases.len()],
+            snapshot: Vec::new(),
+            freezer: Freezer::default(),
+            shadow: None,
+            allowance: hot_mib.map(|mib| Allowance {
+                bytes: mib << 20,
+                shelf: Arc::new(MemoryShelf),
+            }),
+        }
+    }
+
     fn apply(&mut self, version: u64, time: i64, totals: &mut Totals) -> anyhow::Result<()> {
         let (cell, start) = (&mut self.cell, cpu_time());
         totals.bytes += self.frames.iter().flatten().map(Vec::len).sum::<usize>();
+        cell.limit_thawing(self.allowance.as_ref().map(Allowance::thaw_limit));
+        if let Some((shadow, _)) = self.shadow.take_if(|(_, step)| *step <= time) {
+            cell.give_way_to(shadow, version);
+        }
         totals.time(Step::Expire, || cell.expire(time));
         totals.time(Step::Insert, || {
             for (alias, frames) in self.frames.iter().enumerate() {
@@ -125,6 +150,21 @@ impl Worker {
         })?;
         totals.applying.push(cpu_time() - start);
         self.frames.iter_mut().for_each(Vec::clear);
+        Ok(())
+    }
+
+    /// Makes a shadow if the next version, at `time`, takes a step that thaws rows.
+    fn prepare(&mut self, time: i64) -> anyhow::Result<()> {
+        let step = self.cell.next_step();
+        if let Some(step) = step.filter(|it| it.frozen_rows > 0 && it.time_micros <= time)
+            && let Some(blueprint) = self.cell.blueprint()
+        {
+            let mut cell = blueprint.build()?;
+            cell.limit_thawing(self.allowance.as_ref().map(Allowance::thaw_limit));
+            cell.expire(step.time_micros);
+            cell.seal(0);
+            self.shadow = Some((cell, step.time_micros));
+        }
         Ok(())
     }
 }
@@ -190,16 +230,7 @@ fn main() -> anyhow::Result<()> {
     );
     let plan = Planner::new(graph.clone(), Partitioning::Static).guess(args.cells);
     let routes = Routes::new(&graph, &plan);
-    let worker = |_| Worker {
-        cell: Cell::new(Arc::clone(&program)),
-        frames: vec![Vec::new(); view.aliases.len()],
-        snapshot: Vec::new(),
-        freezer: Freezer::default(),
-        allowance: args.hot_mib.map(|mib| Allowance {
-            bytes: mib << 20,
-            shelf: Arc::new(MemoryShelf),
-        }),
-    };
+    let worker = |_| Worker::new(&program, args.hot_mib);
     let mut workers: Vec<_> = (0..plan.cells()).map(worker).collect();
     let (mut totals, versions, tick) = (
         Totals::default(),
@@ -248,6 +279,9 @@ fn main() -> anyhow::Result<()> {
         }
         for worker in &mut workers {
             let time = feed.first_ts() + (ticks * tick) as i64;
+            if args.ahead {
+                totals.time(Step::Prepare, || worker.prepare(time))?;
+            }
             worker.apply(version, time, &mut totals)?;
             if (version + 1).is_multiple_of(args.snapshot_every) {
                 worker.snapshot = worker.cell.snapshot();
@@ -260,10 +294,10 @@ fn main() -> anyhow::Result<()> {
 
 fn report(totals: &mut Totals, workers: &mut [Worker]) {
     totals.applying.sort_unstable();
-    use Step::{Encode, Expire, Insert, Project, Route};
+    use Step::{Encode, Expire, Insert, Prepare, Project, Route};
     let events = totals.events as f64;
     let seconds = |step: Step| totals.times[step as usize].as_secs_f64();
-    for step in [Project, Route, Encode, Insert, Expire] {
+    for step in [Project, Route, Encode, Insert, Expire, Prepare] {
         print!("{step:?} {:.1}  ", seconds(step) * 1e9 / events);
     }
     println!(

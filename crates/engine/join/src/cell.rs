@@ -3,7 +3,7 @@
 
 use std::sync::Arc;
 
-use crate::cold::{Cold, Thawing};
+use crate::cold::{Cold, Lineage, Thawing};
 use crate::decode::{BLOCK_ROWS, Decoder};
 use crate::deletions::Deletions;
 use crate::delta::{Buffers, DeltaJoin, IntersectionCache, LeastFailures, Output, StarJoin};
@@ -47,6 +47,7 @@ pub struct Cell {
     pub(crate) cold: Option<Box<Cold>>,
     pub(crate) thawing: Box<Thawing>,
     pub(crate) reseated: Reseated,
+    pub(crate) lineage: Lineage,
     /// Whether rows are stored without being joined, because their results were saved too.
     pub(crate) is_attaching: bool,
 }
@@ -90,6 +91,7 @@ impl Cell {
             cold: None,
             thawing: Box::default(),
             reseated: Reseated::default(),
+            lineage: Lineage::default(),
             is_attaching: false,
             program,
         }
@@ -365,6 +367,7 @@ impl Cell {
         if let Some(cold) = &mut self.cold {
             cold.retain(self.factors[0].marks());
         }
+        self.retain_predecessor(from, pinned);
     }
 
     /// The stored inputs as they are now, whatever is inserted later. It copies no rows.
@@ -380,7 +383,7 @@ impl Cell {
                     relation: Arc::clone(relation),
                     alias,
                     number,
-                    changed_at,
+                    changed_at: self.lineage.took_over_at.max(changed_at),
                     content,
                 })
             };
@@ -441,6 +444,7 @@ impl Cell {
             + self.leaders.bytes()
             + self.cold.as_ref().map_or(0, |cold| cold.bytes())
             + self.failed.bytes()
+            + self.predecessor_size().map_or(0, |(_, bytes)| bytes)
             + self.least_failures.len() * LEAST_FAILURE_BYTES
     }
 
@@ -457,7 +461,7 @@ impl Cell {
     /// The part of [`Self::state_bytes`] that letting go of a pinned version would free. A version may
     /// come several times.
     pub fn pins(&self) -> impl Iterator<Item = (u64, usize)> {
-        self.factors.iter().flat_map(Factor::pins)
+        (self.factors.iter().flat_map(Factor::pins)).chain(self.predecessor_size())
     }
 
     /// The cell as it was at `version`, if that very version was sealed and is retained.
@@ -465,10 +469,10 @@ impl Cell {
         let mark = self.factors[0]
             .marks()
             .binary_search_by_key(&version, |mark| mark.version);
-        Some(Reading {
-            cell: self,
-            mark: mark.ok()?,
-        })
+        match mark {
+            Ok(mark) => Some(Reading { cell: self, mark }),
+            Err(_) => self.lineage.predecessor.as_ref()?.at(version),
+        }
     }
 }
 

@@ -13,6 +13,10 @@ pub fn draw(scenario: Scenario, setup: &mut Setup, random: &Random) -> Scenario 
     use Scenario::{
         Calm, CalmChains, CalmTables, Chains, Expiry, Faults, Polling, Replicas, Sharing, Tables,
     };
+    if scenario == Scenario::FrozenRanges {
+        setup.hot_bytes = Some(random.pick(&[1, 1, 2 << 10]));
+        return Expiry;
+    }
     if scenario != Scenario::Frozen {
         return scenario;
     }
@@ -22,20 +26,28 @@ pub fn draw(scenario: Scenario, setup: &mut Setup, random: &Random) -> Scenario 
     ])
 }
 
-/// Counts the run once a worker reports a segment.
+/// Counts the run once a worker reports a segment, and once one reports a step that was taken ahead of time.
 pub fn watch(setup: &Setup, world: &World) {
     if setup.hot_bytes.is_some() {
-        tokio::task::spawn_local(note_freezing(world.clone()));
+        tokio::task::spawn_local(note_freezing(world.clone(), setup.ranges));
     }
 }
 
-async fn note_freezing(world: World) {
+async fn note_freezing(world: World, has_ranges: bool) {
     let gateway = &world.machines_of(Role::Gateway)[0];
+    let mut has_frozen = false;
     loop {
         let status = world.ask(gateway, |client| async move { client.status().await.ok() });
         let parts = status.await.flatten().unwrap_or_default().workers;
-        if parts.iter().any(|part| part.frozen_bytes > 0) {
-            return world.verdict.count("runs with frozen rows", 1);
+        if !has_frozen && parts.iter().any(|part| part.frozen_bytes > 0) {
+            has_frozen = true;
+            world.verdict.count("runs with frozen rows", 1);
+        }
+        if parts.iter().any(|part| part.prepared_steps > 0) {
+            return world.verdict.count("runs with prepared steps", 1);
+        }
+        if has_frozen && !has_ranges {
+            return;
         }
         sleep(10 * POLL_INTERVAL).await;
     }

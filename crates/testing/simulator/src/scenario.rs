@@ -79,6 +79,8 @@ pub enum Scenario {
     Polling,
     /// Workers freeze and thaw rows all the time, in one of several other scenarios.
     Frozen,
+    /// The same in `expiry`, where cells' shadows then take the ranges' steps ahead of time.
+    FrozenRanges,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
     /// One node loses some of its links, in either direction. The cluster must go on meanwhile.
@@ -264,7 +266,7 @@ impl Run {
             Scenario::WrongClocks => {
                 wrong_clocks::play(clients, &nemesis, duration, random).await?
             }
-            Scenario::Frozen => unreachable!("it plays another"),
+            Scenario::Frozen | Scenario::FrozenRanges => unreachable!("it plays another"),
             Scenario::LostStore => nemesis.lose_the_store().await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::BadLinks => return self.cut_links(work).await,

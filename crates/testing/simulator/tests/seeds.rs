@@ -92,6 +92,13 @@ fn promises_hold_while_rows_freeze_and_thaw_all_the_time() {
 }
 
 #[test]
+fn promises_hold_while_shadows_take_the_steps_of_ranges() {
+    let counts = run(Scenario::FrozenRanges, 0..80);
+    assert_covers(&counts, &["migrations", "recoveries"]);
+    assert!(counts["runs with prepared steps"] > 25, "{counts:?}");
+}
+
+#[test]
 fn promises_hold_under_faults() {
     let events = [
         "builds given up",

@@ -26,6 +26,7 @@
 //! | `fan_out`, `borrowed`, `relief` | how one version works on more rows than fit in memory |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
 //! | `results`, `attach` | how a saved cell comes back without being joined again |
+//! | `shadow` | how a range's step is taken ahead of its time |
 
 mod attach;
 mod block;
@@ -51,6 +52,7 @@ mod relief;
 mod results;
 mod search;
 mod segment;
+mod shadow;
 mod sides;
 mod sorter;
 mod spans;
@@ -74,6 +76,8 @@ pub use relief::ThawLimit;
 pub(crate) use relief::Thawing;
 pub(crate) use results::ResultsPage;
 pub(crate) use search::{Address, Sought};
+pub(crate) use shadow::Lineage;
+pub use shadow::{Blueprint, NextStep};
 pub(crate) use tier::Tier;
 
 use self::block::PackedBlock;

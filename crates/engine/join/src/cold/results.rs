@@ -150,10 +150,14 @@ impl Cell {
     /// The pages that a [snapshot](Self::snapshot) needs besides its own, so that it can be attached. They are
     /// numbered like aliases, after the last. `None` if nothing is frozen, or the cell cannot be attached.
     pub fn snapshot_results(&mut self) -> Option<Vec<Page>> {
-        let program = Arc::clone(&self.program);
-        // Rows from other views are not saved, and neither are leaders or counts beyond 128 bits.
+        // Rows from other views are not saved.
+        (!self.program.view.reads_views()).then(|| self.all_results())?
+    }
+
+    pub(super) fn all_results(&mut self) -> Option<Vec<Page>> {
+        let (program, took_over_at) = (Arc::clone(&self.program), self.lineage.took_over_at);
+        // Pages hold no leaders, and no counts beyond 128 bits.
         if self.frozen_size().rows == 0
-            || program.view.reads_views()
             || program.view.ranking().is_some()
             || self.upkeep.iter().any(|it| it.totals.has_overflows())
         {
@@ -175,7 +179,7 @@ impl Cell {
                 relation: Arc::clone(&program.relations[alias]),
                 alias,
                 number,
-                changed_at,
+                changed_at: took_over_at.max(changed_at),
                 content,
             });
         };

@@ -79,7 +79,8 @@ impl<'a> Reading<'a> {
 
     /// The same cell at `version`, if that is retained and is no later than this one.
     pub fn earlier(&self, version: u64) -> Option<Self> {
-        self.cell.at(version).filter(|old| old.mark <= self.mark)
+        let is_comparable = |old: &Self| std::ptr::eq(old.cell, self.cell) && old.mark <= self.mark;
+        self.cell.at(version).filter(is_comparable)
     }
 
     /// A bound on the count of every row of a factor, or `None` if its rows can hold failures.

@@ -14,6 +14,8 @@ const STEPS: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Survey {
+    /// The [generation](crate::cold::Lineage) of the cell that was searched. It says nothing of any other.
+    generation: u64,
     /// For each table and each page so far, the version of its last change if it had no such row.
     clean_as_of: Vec<Vec<Option<u64>>>,
     pub inputs_found: usize,
@@ -24,7 +26,13 @@ pub(super) struct Survey {
 impl Cell {
     /// Does a part of the search that [`Self::shed`] will need. It changes no answer.
     pub fn survey(&mut self, shedding: &mut Shedding) {
-        let tables = self.program.relations_by_table();
+        let (tables, generation) = (self.program.relations_by_table(), self.lineage.generation);
+        if shedding.survey.generation != generation {
+            shedding.survey = Survey {
+                generation,
+                ..Survey::default()
+            };
+        }
         if shedding.survey.frozen.is_none() {
             shedding.survey.frozen = unless_absent(|| self.estimate_moved(&shedding.moved));
         }
@@ -51,6 +59,7 @@ impl Cell {
     /// All the hot rows with moved values in a table, which stores `relation`.
     pub(super) fn moved_rows(&self, of: &Shedding, table: usize, relation: usize) -> Vec<u32> {
         let (rows, known) = (&self.table(relation).rows, of.survey.clean_as_of.get(table));
+        let known = known.filter(|_| of.survey.generation == self.lineage.generation);
         let is_clean = |page: usize| {
             let as_of = known.and_then(|pages| *pages.get(page)?);
             as_of.is_some() && as_of == rows.changed_at(page)

@@ -16,6 +16,7 @@ mod sample;
 mod saved;
 mod saved_segments;
 mod search;
+mod shadows;
 mod signed;
 mod signed_edges;
 

@@ -7,6 +7,7 @@ use rand::prelude::*;
 use skewproof_join::{Cell, HeavyPolicy, Inputs, Program, Reading};
 use skewproof_query::{Row, View};
 
+use crate::shadows::Shadows;
 use crate::{Run, deliver, draw, heavy, naive, read_all};
 
 /// The same view, with the chosen aliases signed.
@@ -44,12 +45,18 @@ pub fn project(program: &Program, alias: usize, changes: &[(Row, i64)]) -> Input
 pub struct Churn {
     pub run: Run,
     pub history: Vec<Inputs>,
+    /// Present if the cell may have any.
+    pub shadows: Option<Shadows>,
 }
 
 impl Churn {
     pub fn new(rng: StdRng, view: Arc<View>, policy: HeavyPolicy) -> Self {
         let (run, history) = (Run::with_policy(rng, view, policy), Vec::new());
-        Self { run, history }
+        Self {
+            run,
+            history,
+            shadows: None,
+        }
     }
 
     /// Draws one alias's changes, and applies them to the reference's records.
@@ -108,6 +115,9 @@ impl Churn {
         let [old, new] = versions[..] else { return };
         let [before, after] = [old, new].map(|version| &answers[&version].entries);
         let [old, new] = [old, new].map(|version| self.run.cell.at(version).expect("retained"));
+        if self.shadows.is_some() && new.earlier(old.version()).is_none() {
+            return;
+        }
         let mut ids = new.changed_ids(old);
         for side in 1..new.factors() {
             let rows = Vec::from_iter(new.changed_rows(side, old));
@@ -183,11 +193,15 @@ impl Churn {
         let mut coverage = Coverage::default();
         for version in 1..=versions {
             let now = self.run.clock.advance(&mut self.run.rng);
+            let has_new_cell = self.work_on_shadow(version);
             self.run.cell.expire(now);
             self.change(max_records, domain);
             self.run.check_versions();
             self.run.check_rankings();
             self.run.seal(version);
+            if has_new_cell {
+                self.run.searches.iter_mut().for_each(|it| it.restart());
+            }
             self.check_changes();
             if let Some(reading) = self.run.cell.at(version) {
                 coverage.entries |= !self.run.answers[&version].entries.is_empty();

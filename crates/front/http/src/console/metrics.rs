@@ -157,6 +157,8 @@ const WORKER: &[Metric<WorkerStatus>] = &[
         |_, work| Some(work.state_bytes as f64)),
     ("worker_frozen_bytes", "Size of the segments that hold the view's frozen rows on the worker.",
         |_, work| Some(work.frozen_bytes as f64)),
+    ("worker_prepared_steps_total", "Steps of the view's range that its cells on the worker took ahead of time.",
+        |_, work| Some(work.prepared_steps as f64)),
 ];
 
 fn checkpoint<'a>(seen: &'a Observation, view: &ViewSummary) -> Option<&'a CheckpointStatus> {

@@ -1,0 +1,51 @@
+# Taking a range's step ahead of time
+
+**Decision.** Before a step that ends many frozen rows, the worker makes a *shadow* of the cell, which shares its segments. The shadow takes the step in the background, and replaces the cell when the step's time comes.
+
+## The problem
+
+A frozen row that is in some result thaws in order to leave, and the version that takes the step waits for all of them. A model-run study of a 24-hour range, with a tenth of a production worker's rows, saw both main views stop for 4 s.
+That makes about 40 s at full size, every two hours.
+
+## The options
+
+Only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| Thaw the rows beforehand, and expire them hot | Little code. | A step of a production worker is 1.8 GB of hot rows, and expiring those still takes seconds. |
+| Store a result as one part for each step, and drop whole segments | The step costs almost nothing, even in total. | Every read would merge parts, every write would keep them, and the stored format changes. A task that straddles a step must still thaw. |
+| Work out beforehand which frozen rows die, and clear their bits at the step | No second cell. | A record that comes meanwhile can thaw a result without its terms. That needs a way back from results to terms, which [stopped this design before](frozen-rows-at-scale.md#a-ranges-step). |
+| **A shadow** | It is exact for the reason that cells already are: the order of rows and of time does not matter. It is made of a snapshot, an attachment and an ordinary expiry, so it works for any join. Nothing stored changes. | The work is moved, and not saved. Input is joined twice for some minutes. Subscriptions must be opened again. |
+
+The work itself is small when it is spread: 40 s in two hours is under 1% of a core. And the parts would not have spared the subscriptions, which would be shown millions of vanished ids at one version. Opening them again is cheaper than that.
+
+## What it gains
+
+This is one cell at a production worker's rate, in CPU time on a busy host, with one run each of a debug build. One step ends six million events.
+
+    one_core task_peaks --feed lifecycle --shrink 200 --rate 10000 --range 1200 --steps 2 --seconds 1900 \
+        --snapshot-every 10000000 --hot-mib 96 [--ahead]
+
+| | The slowest version | All the work for the step |
+|---|---|---|
+| Without a shadow | 2,800 ms | 2.9 s |
+| With one | 36 ms | 3.7 s |
+
+That leaves out the input that is joined twice, and the opening of subscriptions. A cluster with one worker of 600 MiB and a two-hour range was exact through a step, on a host too busy to time it.
+
+## What had to be settled
+
+- **Memory.** A shadow copies the hot rows. So the cell first freezes down to half its allowance, held just under its limit all the way. Halving the allowance at once would make one version wait for all that freezing.
+- **Old versions.** The cell stays on as the shadow's predecessor until its last version is let go. It first kept all its rows, and in a run under 600 MiB a slow read then failed with `snapshot too old`. It now keeps only the factors, since readers see nothing else.
+- **Checkpoints.** A page is saved only if it has changed since the last checkpoint, and a shadow's pages have other rows under the same numbers. So all of them count as changed when it takes over. The shared segments are not written again.
+- **Hot keys that move meanwhile.** The shadow sheds and gains the same rows as the cell. A survey of pages is good only for the cell that it was made in, so it notes which that was.
+- **A shadow that is late** is finished by the version that takes the step, which is never more than the cell would have had to do but for the copy. One whose missed input grows too large, as in a bulk load, is dropped, and begun again when half the remaining time has passed.
+
+## What remains
+
+- A view that other views read gets no shadow. They ask what has changed between two versions by id, and ids mean nothing across two cells.
+- So does a cell that cannot be attached: one with a bounded rank, or with counts beyond 128 bits.
+- Hot rows that leave are still expired in the step's version, unless a shadow is made for frozen ones.
+
+The model test [`shadows.rs`](../crates/engine/join/tests/model/shadows.rs) compares shadows and their predecessors with nested loops. [`shadowing_tests.rs`](../crates/cluster/worker/src/shadowing_tests.rs) counts a step's work, and the simulator's `frozen-ranges` adds faults.
