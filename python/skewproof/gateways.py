@@ -1,18 +1,24 @@
 """Makes one request of any gateway, again and again until it has an answer that a retry cannot change."""
 
+import copy
 import http.client
 import json
 import logging
 import random
 import ssl
 import time
+from collections.abc import Iterator
 from urllib.parse import urlsplit
+
+from skewproof.hedging import Answer, Hedger
+from skewproof.line import Line
 
 # A gateway answers a request that waits within 60 s, and writes to a subscriber every 15 s.
 ANSWER_SECONDS = 70
 # However little patience is left, a gateway gets this long.
 LEAST_ANSWER_SECONDS = 10
-CONNECT_SECONDS = 3
+# A request that waits for its records to be counted, or to be visible, is hedged this much later.
+WAITING_SECONDS = 0.75
 FIRST_PAUSE_SECONDS = 0.02
 LONGEST_PAUSE_SECONDS = 2.0
 
@@ -44,7 +50,7 @@ def rejection(status: int, body: bytes) -> Rejected:
 
 
 class Gateways:
-    """One connection, which moves on to the next gateway whenever it fails. It is for one thread."""
+    """One connection, which moves on to the next gateway whenever it fails or is overtaken. It is for one thread."""
 
     def __init__(self, urls: list[str], token: str | None, ca: str | None, patience: float | None) -> None:
         self._urls = [urlsplit(url) for url in random.sample(urls, len(urls))]
@@ -52,30 +58,51 @@ class Gateways:
             raise ValueError(f"expected gateways such as http://host:6876, found {urls}")
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._ca, self._patience = ca, patience
-        self._connection: http.client.HTTPConnection | None = None
+        self._line, self._hedger = Line(self._urls[0], ca), Hedger()
+        self.is_cut = False
         self.unanswered = 0
         """How many attempts may have taken effect without saying so."""
 
+    def __len__(self) -> int:
+        return len(self._urls)
+
+    def copy(self) -> "Gateways":
+        """The same gateways in the same order, with a connection of their own."""
+        other = copy.copy(self)
+        other._urls, other._hedger, other.is_cut = list(self._urls), Hedger(), False
+        other.forget()
+        return other
+
+    def others_first(self) -> "Gateways":
+        other = self.copy()
+        other.close()
+        return other
+
+    def hang_up(self) -> None:
+        self._line.close()
+
     def close(self) -> None:
-        if self._connection:
-            self._connection.close()
-        self._connection = None
-        self._urls.append(self._urls.pop(0))
+        self.hang_up()
+        self._urls = [*self._urls[1:], self._urls[0]]
+        self.forget()
 
     def forget(self) -> None:
         """Stops using a connection that is another process's."""
-        self._connection = None
+        self._line = Line(self._urls[0], self._ca)
+
+    def cut(self) -> None:
+        """Has its requests fail from now on. Another thread may call this."""
+        self.is_cut = True
+        self._line.cut()
 
     def request(self, path: str, body: bytes | None = None, media_type: str = "") -> tuple[http.client.HTTPResponse, bytes]:
         """Returns the answer 200. If there is a `body` it is posted, and the answer's own is read too."""
         began, pause = time.monotonic(), FIRST_PAUSE_SECONDS
         while True:
-            is_sent = False
+            if self.is_cut:
+                raise Unavailable("the request is no longer wanted")
             try:
-                connection = self._connect()
-                is_sent = True
-                answer = self._attempt(connection, path, body, media_type, self._answer_seconds(began))
-                said = b"" if body is None and answer.status == 200 else answer.read()
+                answer, said = self._ask(path, body, media_type, self._answer_seconds(began))
             except ssl.SSLCertVerificationError:
                 raise
             except (OSError, http.client.HTTPException) as error:
@@ -89,7 +116,7 @@ class Gateways:
             if status == 429:
                 pause = max(pause, 1)
             else:
-                self.unanswered += is_sent
+                self.unanswered += self._line.is_sent
                 self.close()
             if self._patience is not None and time.monotonic() + pause > began + self._patience:
                 raise Unavailable(why)
@@ -104,18 +131,30 @@ class Gateways:
         share = (began + self._patience - time.monotonic()) / len(self._urls)
         return min(max(share, LEAST_ANSWER_SECONDS), ANSWER_SECONDS)
 
-    def _connect(self) -> http.client.HTTPConnection:
-        url = self._urls[0]
-        if not (self._connection and self._connection.sock):
-            self._connection = (
-                http.client.HTTPSConnection(
-                    url.netloc, timeout=CONNECT_SECONDS, context=ssl.create_default_context(cafile=self._ca)
-                )
-                if url.scheme == "https"
-                else http.client.HTTPConnection(url.netloc, timeout=CONNECT_SECONDS)
-            )
-            self._connection.connect()
-        return self._connection
+    def _ask(self, path: str, body: bytes | None, media_type: str, seconds: float) -> Answer:
+        """Makes one attempt. A post also goes to the next gateways while it is late, and the one that answers comes first from then on."""
+
+        def exchange(line: Line) -> Answer:
+            answer = self._attempt(line.connect(), line.url.path.rstrip("/") + path, body, media_type, seconds)
+            return answer, b"" if body is None and answer.status == 200 else answer.read()
+
+        def others() -> Iterator[Line]:
+            for url in self._urls[1:]:
+                self.unanswered += 1
+                yield Line(url, self._ca)
+
+        if body is None or len(self) == 1:
+            return exchange(self._line)
+        first = self._line
+        # If the race is interrupted, that line is still its thread's.
+        self.forget()
+        winner = self._hedger.race(first, others(), exchange, WAITING_SECONDS * ("&wait=" in path))
+        at = self._urls.index(winner.line.url)
+        self._urls, self._line = self._urls[at:] + self._urls[:at], winner.line
+        if isinstance(winner.outcome, BaseException):
+            raise winner.outcome
+        assert winner.outcome
+        return winner.outcome
 
     def _attempt(
         self, connection: http.client.HTTPConnection, path: str, body: bytes | None, media_type: str, seconds: float
@@ -123,7 +162,7 @@ class Gateways:
         socket = connection.sock
         socket.settimeout(seconds)
         method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": media_type})
-        connection.request(method, self._urls[0].path.rstrip("/") + path, body, self._headers | headers)
+        connection.request(method, path, body, self._headers | headers)
         answer = connection.getresponse()
         if body is None:
             socket.settimeout(ANSWER_SECONDS)

@@ -1,8 +1,16 @@
-"""Follows a query through server-sent events, and reconnects when they stop."""
+"""Follows a query through server-sent events, and moves to another gateway when they stop.
 
+A paused gateway closes nothing, and its kernel answers keepalives. But even an idle cluster has several versions a
+second. So after half a second without one, the query is also opened on another gateway. The subscriber moves there
+at that one's snapshot, unless it has meanwhile been shown something newer.
+"""
+
+import contextlib
 import dataclasses
 import http.client
 import json
+import queue
+import threading
 import time
 from collections.abc import Callable, Generator, Iterable, Iterator
 from typing import Any
@@ -13,6 +21,11 @@ from skewproof.gateways import Gateways, Rejected, log
 # These classes of SQLSTATE describe a problem with the cluster, and not with the query.
 PASSING = ("08", "40", "53", "57", "58")
 RECONNECT_SECONDS = 0.5
+# This doubles each time that another gateway is tried, since a query may be slow on all of them.
+SILENCE_SECONDS = 0.5
+LONGEST_SILENCE_SECONDS = 64.0
+# The doubling is forgotten once versions have come promptly for this long.
+CALM_SECONDS = 3.0
 
 Row = dict[str, Any]
 
@@ -28,19 +41,134 @@ class Update:
     removed: list[Row]
 
 
-def subscribe(gateways: Gateways, sql: str, parse_float: Callable[[str], Any]) -> Generator[Update, None, None]:
-    while True:
-        answer, _ = gateways.request("/v1/subscribe?" + urlencode({"sql": sql}))
+Inbox = queue.SimpleQueue[tuple["Feed", Update | Exception]]
+
+
+class Feed(threading.Thread):
+    """Reads one subscription, a version at a time. Its last item is the error that ended it."""
+
+    def __init__(self, gateways: Gateways, sql: str, parse_float: Callable[[str], Any], inbox: Inbox) -> None:
+        super().__init__(daemon=True, name="skewproof-subscription")
+        self.gateways, self._sql, self._parse_float, self._inbox = gateways, sql, parse_float, inbox
+        self.heard_at = time.monotonic()
+        self.may_go_on = threading.Semaphore(0)
+        self.start()
+
+    def run(self) -> None:
         try:
-            yield from updates(answer, parse_float)
-        except (OSError, http.client.HTTPException) as error:
-            log.warning("subscribing again: %r", error)
+            answer, _ = self.gateways.request("/v1/subscribe?" + urlencode({"sql": self._sql}))
+            with answer:
+                for update in versions(self._hear(answer), self._parse_float):
+                    self._inbox.put((self, update))
+                    self.may_go_on.acquire()
+                    if self.gateways.is_cut:
+                        return
+            raise ConnectionError("the gateway has ended the subscription")
+        except Exception as error:
+            self.gateways.close()
+            self._inbox.put((self, error))
         finally:
-            gateways.close()
-        time.sleep(RECONNECT_SECONDS)
+            self.gateways.hang_up()
+
+    def _hear(self, lines: Iterable[bytes]) -> Iterator[bytes]:
+        for line in lines:
+            self.heard_at = time.monotonic()
+            yield line
+
+    def stop(self) -> None:
+        self.gateways.cut()
+        self.may_go_on.release()
 
 
-def updates(lines: Iterable[bytes], parse_float: Callable[[str], Any]) -> Iterator[Update]:
+class Follower:
+    """Chooses among the feeds of one query."""
+
+    def __init__(self, gateways: Gateways, sql: str, parse_float: Callable[[str], Any]) -> None:
+        self._inbox: Inbox = queue.SimpleQueue()
+        self._open = lambda gateways: Feed(gateways, sql, parse_float, self._inbox)
+        # The first is the one in use, and the others are its rivals.
+        self._feeds = [self._open(gateways)]
+        self._shown: int | None = None
+        self._patience, self._late_at, self._reopened_at = SILENCE_SECONDS, 0.0, 0.0
+
+    def close(self) -> None:
+        self._keep()
+
+    def _keep(self, *kept: Feed) -> None:
+        for feed in self._feeds:
+            if feed not in kept:
+                feed.stop()
+        self._feeds = list(kept)
+
+    def next(self) -> Update:
+        """The next version that has news."""
+        while True:
+            began = time.monotonic()
+            feed, item = self._wait()
+            if isinstance(item, Exception):
+                self._lose(feed, item)
+                continue
+            feed.may_go_on.release()
+            if feed is self._feeds[0]:
+                self._note_pace(began)
+            elif self._shown is not None and item.version < self._shown:
+                self._keep(*(it for it in self._feeds if it is not feed))
+                continue
+            else:
+                log.info("moved to another gateway at version %d", item.version)
+                self._keep(feed)
+                if item.version == self._shown:
+                    continue
+            self._shown = item.version
+            if item.is_snapshot or item.added or item.removed:
+                return item
+
+    def _note_pace(self, began: float) -> None:
+        now = time.monotonic()
+        if now > began + SILENCE_SECONDS:
+            self._late_at = now
+            return
+        self._keep(self._feeds[0])
+        if now > self._late_at + CALM_SECONDS:
+            self._patience = SILENCE_SECONDS
+
+    def _wait(self) -> tuple[Feed, Update | Exception]:
+        since, first_patience = time.monotonic(), self._patience
+        while True:
+            may_open = len(self._feeds) < len(self._feeds[0].gateways)
+            # A large version may take long to arrive, and that is not silence.
+            left = max(since, self._feeds[0].heard_at) + first_patience - time.monotonic()
+            if may_open and left <= 0:
+                self._feeds.append(self._open(self._feeds[-1].gateways.others_first()))
+                self._late_at = since = time.monotonic()
+                self._patience = min(2 * self._patience, LONGEST_SILENCE_SECONDS)
+                continue
+            with contextlib.suppress(queue.Empty):
+                feed, item = self._inbox.get(timeout=left if may_open else None)
+                if feed in self._feeds:
+                    return feed, item
+
+    def _lose(self, feed: Feed, error: Exception) -> None:
+        if feed is not self._feeds[0]:
+            self._feeds.remove(feed)
+            return
+        if not isinstance(error, OSError | http.client.HTTPException):
+            raise error
+        log.warning("subscribing again: %r", error)
+        # A subscription that keeps failing rests in between.
+        time.sleep(max(0, self._reopened_at + RECONNECT_SECONDS - time.monotonic()))
+        self._keep()
+        self._feeds, self._reopened_at = [self._open(feed.gateways.copy())], time.monotonic()
+
+
+def subscribe(gateways: Gateways, sql: str, parse_float: Callable[[str], Any]) -> Generator[Update, None, None]:
+    with contextlib.closing(Follower(gateways, sql, parse_float)) as follower:
+        while True:
+            yield follower.next()
+
+
+def versions(lines: Iterable[bytes], parse_float: Callable[[str], Any]) -> Iterator[Update]:
+    """Every whole version, even if it changes nothing."""
     is_snapshot = True
     added: list[Row] = []
     removed: list[Row] = []
@@ -53,6 +181,5 @@ def updates(lines: Iterable[bytes], parse_float: Callable[[str], Any]) -> Iterat
         if event["diff"]:
             (added if event["diff"] > 0 else removed).extend([event["row"]] * abs(event["diff"]))
             continue
-        if is_snapshot or added or removed:
-            yield Update(event["version"], is_snapshot, added, removed)
+        yield Update(event["version"], is_snapshot, added, removed)
         is_snapshot, added, removed = False, [], []

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::gateways::{GONE, answer, invalid};
+use crate::gateways::{answer, invalid};
+use crate::hedging::{Attempt, race};
 use crate::link::{ANSWER_TIMEOUT, IDLE_LIFETIME, Link};
 use crate::{Answer, Error, Gateways, lock};
 
@@ -26,7 +27,9 @@ const CHUNK_BATCHES: usize = 8;
 
 /// Sends one producer's batches. For many small ones, this costs a gateway far less than
 /// [`Gateways::post`]. Batches that are sent without an `await` between them travel together.
-pub struct Channel {
+pub struct Channel(Arc<Shared>);
+
+struct Shared {
     gateways: Arc<Gateways>,
     producer: String,
     media_type: String,
@@ -84,46 +87,71 @@ impl Channel {
         media_type: &str,
         answer_every: Duration,
     ) -> Self {
-        Self {
+        Self(Arc::new(Shared {
             gateways,
             producer: producer.into(),
             media_type: media_type.into(),
             answer_every,
             connections: Mutex::default(),
-        }
+        }))
     }
 
     /// Starts one attempt to save a batch, whether or not the result is awaited. That fails only if no
-    /// retry could help.
+    /// retry could help. While it is awaited, a batch whose answer is late also goes to another gateway.
     pub fn send(
         &self,
         stream: &str,
         sequence: u64,
         body: &[u8],
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
-        let route = self.gateways.route(stream, &self.producer);
-        let (gateways, stream) = (self.gateways.clone(), Arc::<str>::from(stream));
+        let (shared, stream) = (self.0.clone(), Arc::<str>::from(stream));
+        let route = shared.gateways.route(&stream, &shared.producer);
+        let started = labelled(&stream, sequence, body).map(|bytes| {
+            let attempt = shared.attempt(route.link, &stream, sequence, bytes.clone());
+            (bytes, attempt)
+        });
+        async move {
+            let ((bytes, attempt), gateways) = (started?, &shared.gateways);
+            let another = |index| shared.attempt(index, &stream, sequence, bytes.clone());
+            let (answer, affinity) = race(
+                &gateways.links,
+                shared.answer_every,
+                (route.link, attempt),
+                another,
+            )
+            .await?;
+            gateways.learn(route, affinity);
+            Ok(answer)
+        }
+    }
+}
+
+impl Shared {
+    /// Sends a labelled batch to one gateway at once. The future gives its answer, and the affinity.
+    fn attempt(
+        &self,
+        index: usize,
+        stream: &Arc<str>,
+        sequence: u64,
+        bytes: Bytes,
+    ) -> impl Future<Output = Attempt<Option<u16>>> + use<> {
+        let (link, stream) = (self.gateways.link(index).clone(), stream.clone());
         let (sender, outcome) = oneshot::channel();
         let waiter = Waiter {
             stream: stream.clone(),
             since: Instant::now(),
             outcome: sender,
         };
-        let queued = labelled(&stream, sequence, body)
-            .and_then(|bytes| self.queue(route.link, (bytes, waiter)));
+        let queued = self.queue(index, (bytes, waiter));
         async move {
             queued?;
-            let outcome = outcome
-                .await
-                .unwrap_or_else(|_| Err("the channel has closed".into()));
-            gateways.learn(route, outcome.as_ref().ok().and_then(|it| it.affinity));
-            match outcome {
-                Ok(Outcome { status, said, .. }) => {
-                    let mut response = Response::new(said);
-                    *response.status_mut() = status;
-                    answer(&stream, sequence, &response)
+            match (outcome.await).unwrap_or_else(|_| Err("the channel has closed".into())) {
+                Ok(outcome) => {
+                    let mut response = Response::new(outcome.said);
+                    *response.status_mut() = outcome.status;
+                    Ok((answer(&stream, sequence, &response)?, outcome.affinity))
                 }
-                Err(why) => Ok(gateways.link(route.link).unanswered(why)),
+                Err(why) => Ok((link.unanswered(why), None)),
             }
         }
     }
@@ -165,7 +193,6 @@ impl Channel {
         );
         let request =
             (self.gateways).request(&link, &path, &self.media_type, StreamBody::new(body))?;
-        let gateways = self.gateways.clone();
         tokio::spawn(async move {
             let talk = async {
                 let (response, _driver) = link.begin(request).await?;
@@ -174,7 +201,6 @@ impl Channel {
             let end = tokio::select! {
                 end = talk => end,
                 () = connection.overdue() => Err(io::ErrorKind::TimedOut.into()),
-                () = gateways.until_abandoned(index) => Err(io::Error::other(GONE)),
             };
             if connection.end(end.as_ref().cloned().map_err(ToString::to_string)) {
                 link.note_answer(end.is_ok_and(|it| !it.status.is_server_error()));
@@ -210,7 +236,6 @@ impl Connection {
         }
         let (mut text, mut answered, mut affinities) = (Vec::new(), 0, HashMap::new());
         while let Some(frame) = body.frame().await {
-            link.hear();
             text.extend(
                 frame
                     .map_err(io::Error::other)?

@@ -14,13 +14,15 @@ use hyper::{Request, Response, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use skewproof_security::Connector;
 
+use crate::hedging::{Attempt, race};
 use crate::link::Link;
 use crate::{Error, lock};
 
 /// Producers whose numbers in this header are close share a partition of the log.
 const AFFINITY: &str = "skewproof-affinity";
 const MAX_AFFINITIES: usize = 1 << 20;
-pub(crate) const GONE: &str = "it has fallen silent";
+/// A router must read a batch before its duplicates are counted. A hedge could be counted among them, so it waits longer.
+const COUNTING_TIME: Duration = Duration::from_millis(750);
 
 /// Encoded records, numbered from `sequence` within (stream, producer).
 pub struct Batch<'a> {
@@ -50,9 +52,10 @@ pub enum Answer {
 ///
 /// Producers that share a partition of the log send to the same gateway, which makes the log's
 /// entries fewer and larger. A first request or a retry goes to each gateway in turn. One that has
-/// failed or fallen silent is passed over until it says that it is ready.
+/// failed or fallen silent is passed over until it says that it is ready. A batch whose answer is
+/// late also goes to another gateway, if that one is answering promptly.
 pub struct Gateways {
-    links: Vec<Arc<Link>>,
+    pub(crate) links: Vec<Arc<Link>>,
     authorization: Option<HeaderValue>,
     turn: AtomicUsize,
     /// Each producer's affinity, keyed by a hash of its stream and name. A wrong value affects only
@@ -93,17 +96,25 @@ impl Gateways {
 
     /// Makes one attempt. Fails only if no retry could help.
     pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
+        Ok(self.hedge(batch, "", Duration::ZERO).await?.0)
+    }
+
+    async fn hedge(&self, batch: &Batch<'_>, options: &str, delay: Duration) -> Attempt<Bytes> {
         let route = self.route(batch.stream, batch.producer);
-        tokio::select! {
-            outcome = self.attempt_by(route, batch, "") => Ok(outcome?.0),
-            () = self.until_abandoned(route.link) => Ok(self.link(route.link).unanswered(GONE)),
-        }
+        let attempt = |link| self.attempt_by(Route { link, ..route }, batch, options);
+        race(
+            &self.links,
+            delay,
+            (route.link, attempt(route.link)),
+            attempt,
+        )
+        .await
     }
 
     /// The same, and with [`Answer::Saved`] also how many of the records were discarded, because their
     /// numbers were already taken. That takes a little longer, since a router must read them first.
     pub async fn post_and_count(&self, batch: &Batch<'_>) -> Result<(Answer, u64), Error> {
-        let (answer, body) = self.attempt(batch, "&wait=counted").await?;
+        let (answer, body) = self.hedge(batch, "&wait=counted", COUNTING_TIME).await?;
         let said = serde_json::from_slice::<serde_json::Value>(&body).unwrap_or_default();
         Ok(match (answer, said["duplicates"].as_u64()) {
             (Answer::Saved, None) => (Answer::Unknown("a 200 counted no duplicates".into()), 0),
@@ -112,7 +123,7 @@ impl Gateways {
         })
     }
 
-    /// Makes one attempt with more `options`, such as `&unknown=ignore`, and also returns the answer's body.
+    /// Makes one attempt, on one gateway, with more `options`, such as `&unknown=ignore`, and also returns the answer's body.
     pub async fn attempt(
         &self,
         batch: &Batch<'_>,
@@ -142,16 +153,6 @@ impl Gateways {
         match response {
             Ok(it) => Ok((answer(batch.stream, batch.sequence, &it)?, it.into_body())),
             Err(why) => Ok((link.unanswered(why), Bytes::new())),
-        }
-    }
-
-    /// Returns once this gateway seems to be gone, if there is another that could take its batches.
-    pub(crate) async fn until_abandoned(&self, index: usize) {
-        loop {
-            self.links[index].until_gone().await;
-            if !self.links.iter().all(|link| link.is_in_doubt()) {
-                return;
-            }
         }
     }
 

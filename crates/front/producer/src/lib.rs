@@ -16,8 +16,10 @@
 
 mod channel;
 mod gateways;
+mod hedging;
 mod json;
 mod link;
+mod pace;
 mod producer;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};

@@ -24,8 +24,9 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use crate::pace::Pace;
 use crate::{Answer, lock};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -60,10 +61,7 @@ pub struct Link {
     /// The time from which the gateway counts as failing, unless it answers first.
     doubted_from: Mutex<Option<Instant>>,
     is_probed: AtomicBool,
-    /// When it last answered anything, with any status.
-    heard: Mutex<Instant>,
-    /// When it was last found to be gone. This is locked while somebody finds out.
-    gone: tokio::sync::Mutex<Option<Instant>>,
+    pub pace: Mutex<Pace>,
 }
 
 impl Link {
@@ -86,14 +84,14 @@ impl Link {
             opening: Semaphore::new(MAX_OPENING),
             doubted_from: Mutex::default(),
             is_probed: AtomicBool::new(false),
-            heard: Mutex::new(Instant::now()),
-            gone: tokio::sync::Mutex::default(),
+            pace: Mutex::default(),
         })
     }
 
-    /// Whether its last request failed, or it has long been silent.
+    /// Whether its last request failed, or it has long been silent, or another has lately overtaken it.
     pub fn is_in_doubt(&self) -> bool {
-        lock(&self.doubted_from).is_some_and(|from| from <= Instant::now())
+        let now = Instant::now();
+        lock(&self.doubted_from).is_some_and(|from| from <= now) || lock(&self.pace).is_avoided(now)
     }
 
     /// Asks whether it is ready, in the background, so that no record waits to find out.
@@ -115,41 +113,6 @@ impl Link {
         });
     }
 
-    /// Returns once the gateway has been silent for a while, and has not answered a new connection
-    /// either. A lost machine closes no connection, and this tells it from a gateway that is only slow.
-    pub async fn until_gone(&self) {
-        let since = Instant::now();
-        let heard = || since.max(*lock(&self.heard));
-        loop {
-            sleep_until(heard() + SILENCE).await;
-            let mut gone = self.gone.lock().await;
-            let before = heard();
-            if *gone > Some(before) {
-                return;
-            }
-            if before.elapsed() >= SILENCE {
-                let request = Request::get(format!("{}/healthz", self.prefix));
-                let ask = async {
-                    let request = request.body(Full::default()).map_err(io::Error::other)?;
-                    self.ask(self.open().await?, request).await
-                };
-                if timeout(SILENCE, ask).await.is_ok() {
-                    // A refusal also comes from its machine, which closes what the gateway has dropped.
-                    self.hear();
-                } else if heard() == before {
-                    *gone = Some(Instant::now());
-                    lock(&self.idle).clear();
-                    return self.note_answer(false);
-                }
-            }
-        }
-    }
-
-    /// Notes that something has come from it.
-    pub fn hear(&self) {
-        *lock(&self.heard) = Instant::now();
-    }
-
     /// Sends a request once, and reads the whole answer.
     pub async fn exchange(&self, mut request: Request<Full<Bytes>>) -> io::Result<Response<Bytes>> {
         request.headers_mut().insert(HOST, self.host_header.clone());
@@ -158,7 +121,6 @@ impl Link {
             let mut connection = self.connection().await?;
             let response = connection.send_request(request).await;
             let (head, body) = response.map_err(io::Error::other)?.into_parts();
-            self.hear();
             let body = body.collect().await.map_err(io::Error::other)?;
             if connection.ready().await.is_ok() {
                 lock(&self.idle).push((connection, Instant::now()));
@@ -176,19 +138,11 @@ impl Link {
     /// Begins a request on a connection of its own, which lasts as long as the returned tasks.
     pub async fn begin(
         &self,
-        request: Request<impl Sendable>,
+        mut request: Request<impl Sendable>,
     ) -> io::Result<(Response<Incoming>, Driver)> {
         let turn = timeout(CONNECT_TIMEOUT, self.opening.acquire()).await?;
-        let opened = timeout(CONNECT_TIMEOUT, self.open()).await??;
+        let (mut connection, driver) = timeout(CONNECT_TIMEOUT, self.open()).await??;
         drop(turn);
-        self.ask(opened, request).await
-    }
-
-    async fn ask<B: Sendable>(
-        &self,
-        (mut connection, driver): (SendRequest<B>, Driver),
-        mut request: Request<B>,
-    ) -> io::Result<(Response<Incoming>, Driver)> {
         request.headers_mut().insert(HOST, self.host_header.clone());
         let response = connection.send_request(request).await;
         Ok((response.map_err(io::Error::other)?, driver))

@@ -10,6 +10,7 @@ use anyhow::Result;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
 use serde_json::json;
 use skewproof_producer::{Answer, Batch, Channel, Error, Gateways, Producer};
+use tokio::sync::{Semaphore, watch};
 
 #[derive(Clone, Debug, PartialEq)]
 struct Heard {
@@ -154,37 +155,60 @@ fn empty() -> Batch<'static> {
     }
 }
 
-/// The gateway at `address`, which gets the first batch, and one that works.
-async fn beside_a_sound_one(address: std::net::SocketAddr) -> Result<Arc<Gateways>> {
-    let (other, _) = fickle(Arc::new(AtomicBool::new(true))).await?;
-    Ok(Gateways::new(vec![format!("http://{address}"), other], None)?.into())
+/// Answers each batch, alone or on a channel, once `gate` has a permit for it. Counts the requests.
+async fn gated(gate: Arc<Semaphore>) -> Result<(String, watch::Receiver<usize>)> {
+    let (count, requests) = watch::channel(0);
+    let answer = async move |method: Method| {
+        count.send_modify(|it| *it += usize::from(method == Method::POST));
+        gate.acquire().await.expect("it is never closed").forget();
+        "{\"answered\":1}\n"
+    };
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let url = format!("http://{}", listener.local_addr()?);
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    Ok((url, requests))
 }
 
 #[tokio::test]
-async fn batches_are_taken_back_from_a_gateway_that_answers_nothing() -> Result<()> {
-    let silent = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-    let is_taken_back = |it| matches!(it, Answer::Unknown(why) if why.ends_with("fallen silent"));
-
-    let gateways = beside_a_sound_one(silent.local_addr()?).await?;
-    assert!(is_taken_back(gateways.post(&empty()).await?));
-    assert!(matches!(gateways.post(&empty()).await?, Answer::Saved));
-
-    let gateways = beside_a_sound_one(silent.local_addr()?).await?;
-    let channel = Channel::new(gateways, "p", "text/csv", Duration::ZERO);
-    assert!(is_taken_back(channel.send("s", 0, b"").await?));
+async fn a_batch_is_saved_elsewhere_while_its_gateways_answer_nothing() -> Result<()> {
+    for kind in ["request", "counted", "channel"] {
+        let (first, asked) = gated(Semaphore::new(0).into()).await?;
+        let (second, _) = gated(Semaphore::new(0).into()).await?;
+        let (third, _) = gated(Semaphore::new(100).into()).await?;
+        let gateways = Arc::new(Gateways::new(vec![first, second, third], None)?);
+        let channel = Channel::new(gateways.clone(), "p", "text/csv", Duration::ZERO);
+        match kind {
+            "request" => assert!(matches!(gateways.post(&empty()).await?, Answer::Saved)),
+            "channel" => assert!(matches!(channel.send("s", 0, b"").await?, Answer::Saved)),
+            _ => assert!(matches!(
+                gateways.post_and_count(&empty()).await?.0,
+                Answer::Unknown(why) if why == "a 200 counted no duplicates"
+            )),
+        }
+        assert_eq!(*asked.borrow(), 1);
+    }
     Ok(())
 }
 
 #[tokio::test]
-async fn a_batch_stays_with_a_gateway_that_is_only_slow() -> Result<()> {
-    let asked = Arc::new(tokio::sync::Semaphore::new(0));
-    let answer = async move |method: Method| match method {
-        Method::POST => drop(asked.acquire_many(3).await),
-        _ => asked.add_permits(1),
+async fn nothing_is_sent_twice_while_every_gateway_is_late() -> Result<()> {
+    let gate = Arc::new(Semaphore::new(0));
+    let (first, mut one) = gated(gate.clone()).await?;
+    let (second, mut other) = gated(gate.clone()).await?;
+    let (gateways, batch) = (Gateways::new(vec![first, second], None)?, empty());
+    let stall = async {
+        one.wait_for(|it| *it > 0).await?;
+        other.wait_for(|it| *it > 0).await?;
+        // Long enough for several hedges. A longer wait could only show more of them.
+        tokio::time::sleep(Duration::from_millis(900)).await;
+        gate.add_permits(100);
+        anyhow::Ok(())
     };
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-    let gateways = beside_a_sound_one(listener.local_addr()?).await?;
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
-    assert!(matches!(gateways.post(&empty()).await?, Answer::Saved));
+    let (a, b, stalled) = tokio::join!(gateways.post(&batch), gateways.post(&batch), stall);
+    assert!(matches!(
+        (a?, b?, stalled?),
+        (Answer::Saved, Answer::Saved, ())
+    ));
+    assert_eq!((*one.borrow(), *other.borrow()), (1, 1));
     Ok(())
 }
