@@ -37,7 +37,7 @@ def console(browser, cluster):
         page, faults = context.new_page(), []
         page.set_default_timeout(PATIENCE * 1000)
         page.on("pageerror", lambda error: faults.append(error))
-        page.on("request", lambda sent: sent.url.startswith(cluster.http_urls[0]) or faults.append(sent.url))
+        page.on("request", lambda sent: sent.url.startswith(tuple(cluster.http_urls)) or faults.append(sent.url))
         page.goto(cluster.http_urls[0])
         yield page
         assert faults == [] and page.locator("main img").count() == 0

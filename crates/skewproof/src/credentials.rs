@@ -202,6 +202,7 @@ impl Security {
         Ok(Hosts {
             own: own.iter().flat_map(|name| name.trim().parse()).collect(),
             allowed: self.names.allowed_hosts.clone(),
+            siblings: Default::default(),
         })
     }
 

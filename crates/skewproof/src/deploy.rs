@@ -2,7 +2,7 @@
 //!
 //! It only writes files. A node's name and ports depend on nothing but its machine, its role and
 //! its number there, so a change to one machine leaves the units of the others as they were, unless
-//! it adds or removes a coordinator.
+//! it adds or removes a coordinator or, for the gateways' units, a gateway.
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -22,6 +22,8 @@ const TARGET: &str = include_str!("../../../deploy/systemd/skewproof.target");
 const FIRST_ROUTER_PORT: u16 = 6880;
 const FIRST_WORKER_PORT: u16 = 6900;
 const MAX_WORKERS: u16 = 1000;
+/// A node's health checks are on the port that is this far above its own.
+const HEALTH_PORT_OFFSET: u16 = 2000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,6 +44,8 @@ type Settings = BTreeMap<String, toml::Value>;
 #[serde(deny_unknown_fields)]
 struct Description {
     program: String,
+    #[serde(default)]
+    health_checks: bool,
     settings: Settings,
     machines: Vec<Machines>,
 }
@@ -172,6 +176,19 @@ fn nodes(description: &Description) -> Result<Vec<Node<'_>>> {
     Ok(nodes)
 }
 
+fn gateway_urls(description: &Description, scheme: &str) -> String {
+    let hosts = description
+        .machines
+        .iter()
+        .filter(|it| it.gateway)
+        .flat_map(|it| &it.hosts);
+    let url = |host: &String| match host.parse() {
+        Ok(ip) => format!("{scheme}://{}", SocketAddr::new(ip, HTTP_PORT)),
+        Err(_) => format!("{scheme}://{host}:{HTTP_PORT}"),
+    };
+    Vec::from_iter(hosts.map(url)).join(",")
+}
+
 impl Node<'_> {
     /// A machine given by its address listens only there, and one given by name on all IPv4's.
     fn listen(&self, port: u16) -> String {
@@ -216,6 +233,19 @@ impl Node<'_> {
         if self.role == Role::Gateway {
             flags.push(format!("--sql-listen={}", self.listen(SQL_PORT)));
             flags.push(format!("--http-listen={}", self.listen(HTTP_PORT)));
+            let has =
+                |name| self.settings.contains_key(name) || description.settings.contains_key(name);
+            if !has("gateway-urls") {
+                let scheme = if has("credentials") { "https" } else { "http" };
+                flags.push(format!(
+                    "--gateway-urls={}",
+                    gateway_urls(description, scheme)
+                ));
+            }
+        }
+        if description.health_checks {
+            let address = self.listen(self.port + HEALTH_PORT_OFFSET);
+            flags.push(format!("--health-listen={address}"));
         }
         let settings = BTreeMap::from_iter(description.settings.iter().chain(self.settings));
         for (name, value) in settings {

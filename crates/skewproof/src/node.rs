@@ -1,6 +1,7 @@
 //! `skewproof node`: one process in one role.
 //!
-//! Nothing that a node holds needs saving, so it has no orderly shutdown: it just ends.
+//! Nothing that a node holds needs saving, so it may end at any moment. On SIGTERM it first hands its work
+//! over, which only spares the readers a pause.
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -12,8 +13,9 @@ use serde::Serialize;
 use skewproof_connectors::Topics;
 use skewproof_coordinator::Policy;
 use skewproof_log::{Brokers, Durability, Location, Log, LogError, Partitions};
-use skewproof_node::{NodeConfig, run_client, run_coordinator, run_router, run_worker};
+use skewproof_node::{NodeConfig, Presence, run_client, run_coordinator, run_router, run_worker};
 use skewproof_security::{Listener, NodeTls, bind};
+use tokio::net::TcpStream;
 
 use crate::checkpoints::Checkpoints;
 use crate::credentials::Security;
@@ -131,6 +133,21 @@ pub struct Args {
         default_value_t = ([127, 0, 0, 1], HTTP_PORT).into()
     )]
     http_listen: SocketAddr,
+    /// Where browsers reach each gateway, this one included. The console moves among these.
+    #[arg(
+        long,
+        env = "SKEWPROOF_GATEWAY_URLS",
+        value_name = "URL,...",
+        value_delimiter = ','
+    )]
+    gateway_urls: Vec<skewproof_http::Origin>,
+    // Gains probes for supervisors and load balancers. Off because it needs a free port for each node. Set it
+    // where something probes. See journal/planned-stops.md.
+    /// Where it answers /healthz and /readyz, in plain HTTP and to anyone [default: nowhere].
+    #[arg(long, env = "SKEWPROOF_HEALTH_LISTEN", value_name = "IP:PORT")]
+    health_listen: Option<SocketAddr>,
+    #[arg(skip)]
+    presence: Presence,
     /// Where a gateway reads the topics of streams that name no brokers [default: --kafka].
     #[arg(long, env = "SKEWPROOF_SOURCE_KAFKA", value_name = "HOST:PORT,...")]
     source_kafka: Option<String>,
@@ -224,6 +241,7 @@ impl Args {
 
     pub fn check_addresses(&self) -> Result<()> {
         let mut addresses = vec![self.listen()];
+        addresses.extend(self.health_listen);
         if self.role == Role::Gateway {
             addresses.extend([self.sql_listen, self.http_listen]);
         }
@@ -292,6 +310,7 @@ impl Args {
             hot_limit: self.hot_limit_kib.map(|kib| u64::from(kib) << 10),
             frozen_limit: self.frozen_limit_mib.map(|mib| u64::from(mib) << 20),
             tls: self.tls()?,
+            presence: self.presence.clone(),
         })
     }
 }
@@ -339,13 +358,34 @@ async fn retry_while_unavailable<T>(attempt: impl AsyncFn() -> Result<T>) -> Res
 pub async fn run(args: Args) -> Result<()> {
     args.check_addresses()?;
     process::follow_parent()?;
-    let told_to_stop = process::told_to_stop()?;
+    let told_to_stop = process::told_to_leave(args.presence.leave())?;
     let _lock = args.lock_file.as_deref().map(process::lock).transpose()?;
     tracing::info!("starting as a {} on {}", args.role.name(), args.listen());
     tokio::select! {
         () = told_to_stop => Ok(()),
         outcome = play(&args) => outcome,
+        outcome = serve_health(&args) => outcome,
     }
+}
+
+async fn serve_health(args: &Args) -> Result<()> {
+    let Some(address) = args.health_listen else {
+        return std::future::pending().await;
+    };
+    let (presence, role, listen) = (args.presence.clone(), args.role, args.listen());
+    let check = move || {
+        let presence = presence.clone();
+        async move {
+            match role {
+                // The log is no member of the cluster, and so has no leader to ask.
+                Role::Log => (TcpStream::connect(listen).await.map(drop))
+                    .map_err(|error| format!("the log takes no connections: {error}")),
+                _ => presence.readiness().await,
+            }
+        }
+    };
+    let limits = args.security.connection_limits();
+    Ok(skewproof_http::serve_health(bind(address)?, limits, check).await?)
 }
 
 async fn play(args: &Args) -> Result<()> {
@@ -410,7 +450,8 @@ async fn run_gateway(args: &Args) -> Result<()> {
         .folder()
         .map(|folder| folder.gate())
         .transpose()?;
-    let hosts = args.security.hosts(&args.config()?.advertise)?;
+    let mut hosts = args.security.hosts(&args.config()?.advertise)?;
+    hosts.siblings = args.gateway_urls.clone().into();
     let limits = args.security.connection_limits();
     let http_pool = process::batching_pool("http", args.http_threads())?;
     let address = args.http_listen;

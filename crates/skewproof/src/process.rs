@@ -115,6 +115,25 @@ pub fn told_to_stop() -> Result<impl Future<Output = ()>> {
     })
 }
 
+/// The same, except that the first SIGTERM only starts `leaving`, and the future ends with that.
+pub fn told_to_leave(leaving: impl Future<Output = ()>) -> Result<impl Future<Output = ()>> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let left = async move {
+        terminate.recv().await;
+        tokio::select! {
+            () = leaving => {}
+            _ = terminate.recv() => {}
+        }
+    };
+    Ok(async move {
+        tokio::select! {
+            () = left => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
 /// If `up` started this process, has the kernel end it when `up` ends, however that happens.
 pub fn follow_parent() -> Result<()> {
     let Ok(parent) = std::env::var(PARENT_VARIABLE) else {

@@ -126,6 +126,11 @@ impl Audit {
         )
     }
 
+    /// The name of the coordinator that leads.
+    pub fn leader(&self) -> Option<&str> {
+        self.state.leader.as_ref().map(|(node, _)| &*node.name)
+    }
+
     /// The names of the workers that hold a serving cell, and no cell that is being built.
     pub fn bystanders(&self) -> Vec<String> {
         let layout = &self.state.layout;

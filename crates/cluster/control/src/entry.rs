@@ -212,6 +212,8 @@ pub enum Change {
     Time(TimeChange),
     /// Admits a worker that was evicted while it was draining, and that goes on doing so.
     AdmitDraining(Node),
+    /// Drains a worker that has been told to stop.
+    Drain(WorkerId),
 }
 
 /// The definition of one version, as a prefix of every input partition.

@@ -403,6 +403,11 @@ impl ControlState {
         match change {
             Change::Admit(node) => self.admit(node, false),
             Change::AdmitDraining(node) => self.admit(node, true),
+            Change::Drain(worker) => {
+                if let Some(member) = self.edit_layout().workers.get_mut(&worker) {
+                    member.draining = true;
+                }
+            }
             Change::Evict(worker) => self.evict(worker),
             Change::DropCopies { view, worker } => {
                 if let Some(member) = self.layout.workers.get(&worker) {

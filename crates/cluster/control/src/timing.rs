@@ -7,7 +7,23 @@
 //! `Policy`. Values that must keep their order are checked when this is compiled, at the end.
 
 use std::ops::RangeInclusive;
+use std::sync::LazyLock;
 use std::time::Duration;
+
+/// The most that [`with_grace`] adds. A silent node must be evicted before it is forgotten.
+const MAX_GRACE: Duration = Duration::from_secs(20);
+
+/// A limit after which a node or a view is given up on, plus the stall that this process is told to overlook.
+pub fn with_grace(limit: Duration) -> Duration {
+    // This variable lets a test without faults outlast a stall of its host. Off because a real fault is
+    // noticed that much later. Set it only on a cluster for tests. See journal/tests-on-a-busy-host.md.
+    static GRACE: LazyLock<Duration> = LazyLock::new(|| {
+        let seconds = std::env::var("SKEWPROOF_GRACE_SECONDS").ok();
+        let seconds = seconds.and_then(|seconds| seconds.parse().ok());
+        Duration::from_secs(seconds.unwrap_or(0)).min(MAX_GRACE)
+    });
+    limit + *GRACE
+}
 
 // Heartbeats, and the judgement of who is alive
 
@@ -51,6 +67,31 @@ pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// A worker that another cluster invites gives up its own after this long without a message.
 pub const ORPHANED_AFTER: Duration = Duration::from_secs(5);
 
+// Routers' standbys, and planned stops
+
+/// A router loses its partitions if it has not routed a version this long after its standbys could have.
+pub const ROUTER_LEFT_BEHIND_AFTER: Duration = Duration::from_millis(300);
+/// It then gets none for this long. That doubles each time.
+pub const FIRST_PROBATION: Duration = Duration::from_secs(5);
+/// The probation doubles up to this.
+pub const MAX_PROBATION: Duration = Duration::from_secs(320);
+/// The doubling is forgotten this long after a probation has ended.
+pub const PROBATION_MEMORY: Duration = Duration::from_secs(60);
+/// How often the leader tells each router what to read, while that does not change.
+pub const READING_REPEATED_EVERY: Duration = Duration::from_millis(500);
+/// How often a node that is leaving asks whether it may stop.
+pub const STANDING_INTERVAL: Duration = Duration::from_millis(50);
+/// How long a node waits for the leader to say where it stands.
+pub const STANDING_TIMEOUT: Duration = Duration::from_secs(1);
+/// It stops once no leader has answered, or the leader has decided nothing, for this long.
+pub const LEAVES_UNANSWERED_AFTER: Duration = Duration::from_secs(2);
+/// It stops after this long in any case. By default, systemd kills it after 90 s.
+pub const WORK_HANDED_OVER_WITHIN: Duration = Duration::from_secs(60);
+/// The same for a coordinator, since a leader decides nothing while it waits for its heir.
+pub const LEAD_HANDED_OVER_WITHIN: Duration = Duration::from_millis(500);
+/// A gateway that is leaving goes on serving for this long, while its clients move to others.
+pub const CLIENTS_SENT_AWAY_OVER: Duration = Duration::from_secs(2);
+
 // Leading, and cutting versions
 
 /// How often the leader looks over the membership and the views.
@@ -59,6 +100,8 @@ pub const REVIEW_INTERVAL: Duration = Duration::from_millis(25);
 pub const SIGN_OF_LIFE_INTERVAL: Duration = Duration::from_millis(400);
 /// A standby claims the lead when the log has shown nothing from the leader for this long.
 pub const TAKEOVER_AFTER: Duration = Duration::from_millis(1500);
+/// The same, if the standby hears routers, and has had no heartbeat from the leader for as long either.
+pub const TAKEOVER_AFTER_SILENCE: Duration = Duration::from_millis(500);
 /// The same, if the leader has closed its connection.
 pub const TAKEOVER_AFTER_HANGUP: Duration = Duration::from_millis(300);
 /// A new coordinator listens this long first, so that it knows the living from the dead.
@@ -261,9 +304,6 @@ pub const LONG_TASK: Duration = Duration::from_millis(20);
 pub const NEXT_PIECE_AWAITED_FOR: Duration = Duration::from_secs(10);
 /// An attempt that outlasts its interval by this much is reported as slow.
 pub const SLOW_CHECKPOINT: Duration = Duration::from_secs(10);
-/// Under a heavy feed, no partition is moved just for balance while the newest checkpoint is this old.
-pub const BALANCING_DEFERRED: RangeInclusive<Duration> =
-    Duration::from_secs(1)..=Duration::from_secs(30);
 /// An attempt ends after this long, and the parts that are missing have failed.
 pub const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(600);
 /// The longest wait after an attempt that failed, which spares a store that is down or full.
@@ -428,6 +468,10 @@ const _: () = {
     assert!(is_shorter(FAILED_TOGETHER_WITHIN, SUSPECT_AFTER));
     assert!(is_shorter(SUSPECT_AFTER, DEAD_AFTER));
     assert!(is_shorter(DEAD_AFTER, ALL_DEAD_AFTER));
+    assert!(is_shorter(
+        ALL_DEAD_AFTER.saturating_add(MAX_GRACE),
+        FORGOTTEN_AFTER
+    ));
     // An idle cluster is taken neither for a dead leader nor for lost frames.
     assert!(is_shorter(IDLE_CUT_INTERVAL, TAKEOVER_AFTER_HANGUP));
     assert!(is_shorter(SIGN_OF_LIFE_INTERVAL, TAKEOVER_AFTER));

@@ -16,8 +16,6 @@ use crate::liveness::Liveness;
 
 /// After this many attempts in a row have been given up, the next is spared where possible.
 const INTERRUPTIONS_ALLOWED: u32 = 2;
-/// With more input than this between two checkpoints, reading it again holds versions up noticeably.
-const MUCH_INPUT_BYTES: u64 = 128 << 20;
 
 /// The timing of checkpoint attempts, as this coordinator has observed it. Times are on the clock
 /// of [`Liveness`].
@@ -67,20 +65,6 @@ impl CheckpointSchedule {
             None => timing::CHECKPOINT_RETRY_PAUSE,
         };
         self.interruptions >= INTERRUPTIONS_ALLOWED && now - self.started_at < patience
-    }
-
-    /// Whether partitions should stay with working routers until the next checkpoint. A router reads a
-    /// new partition from the newest one while versions wait, so that costs least when one has just ended.
-    pub fn defers_balancing(&self, state: &ControlState, now: Duration) -> bool {
-        let newest_first = state.checkpoints.all().iter().rev();
-        let mut totals = newest_first.map(|it| it.input_bytes.values().sum::<u64>());
-        let (newest, before) = (totals.next().unwrap_or(0), totals.next().unwrap_or(0));
-        self.awaits_checkpoint(newest.saturating_sub(before), now)
-    }
-
-    fn awaits_checkpoint(&self, bytes_between: u64, now: Duration) -> bool {
-        bytes_between > MUCH_INPUT_BYTES
-            && timing::BALANCING_DEFERRED.contains(&(now - self.saved_at))
     }
 
     /// Keeps the janitor's findings for the next decision. If they never reach the log, its next
@@ -453,15 +437,6 @@ mod tests {
             changes[..],
             [CheckpointChange::StoreTrouble(Some(_))]
         ));
-    }
-
-    #[test]
-    fn a_heavy_feed_is_balanced_just_after_a_checkpoint_or_when_none_comes() {
-        let (at, mut schedule) = (Duration::from_secs, CheckpointSchedule::default());
-        schedule.note(None, Some(1), at(100));
-        let waits = |bytes| [100, 105, 140].map(|now| schedule.awaits_checkpoint(bytes, at(now)));
-        assert_eq!(waits(2 * MUCH_INPUT_BYTES), [false, true, false]);
-        assert_eq!(waits(MUCH_INPUT_BYTES / 2), [false; 3]);
     }
 
     #[test]

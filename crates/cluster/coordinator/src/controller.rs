@@ -486,7 +486,12 @@ impl ViewController {
         self.width.for_memory = self.planner.workers_for_memory().min(most);
         let cells = self.gauges.read(self.view, &state.layout, liveness, grid);
         let (present, stability) = (review.loads.workers(), review.stability.since_change);
-        let workers = (self.reshape_delay).workers(state, grid, &cells, present, stability, now);
+        let members = state.layout.workers.values();
+        let counts = (
+            present,
+            members.filter(|it| liveness.is_leaving(&it.node)).count(),
+        );
+        let workers = (self.reshape_delay).workers(state, grid, &cells, counts, stability, now);
         let situation = Situation {
             plan: &grid.plan,
             workers: self.within_width(review, workers, |width| width.review(&cells, now)),

@@ -10,13 +10,18 @@ use std::time::Duration;
 use skewproof_control::{
     Change, ControlState, Decision, Entry, Node, Position, Role, Subject, Takers, timing,
 };
+use skewproof_net::Standing;
 
 use crate::controller::Stability;
 use crate::lag::LagMonitor;
 use crate::liveness::Liveness;
+use crate::routers::Routers;
 use crate::striding::Striding;
 use crate::views::Views;
-use crate::{Policy, checkpoints, cuts, endings, histories, jumps, membership, room, witnesses};
+use crate::{
+    Policy, checkpoints, cuts, departures, endings, histories, jumps, membership, overview, room,
+    witnesses,
+};
 
 pub struct Decider {
     node: Node,
@@ -31,6 +36,7 @@ pub struct Decider {
     pub schedule: checkpoints::CheckpointSchedule,
     pub striding: Striding,
     pub lag: LagMonitor,
+    pub routers: Routers,
     activation: crate::activation::Activation,
     /// When the next cut was due, at the last [`Self::time_limit`].
     cut_due_at: Duration,
@@ -69,6 +75,7 @@ impl Decider {
             schedule: checkpoints::CheckpointSchedule::default(),
             striding: Striding::default(),
             lag: LagMonitor::default(),
+            routers: Routers::default(),
             activation: Default::default(),
             cut_due_at: Duration::ZERO,
             last: LastEvents::default(),
@@ -177,7 +184,8 @@ impl Decider {
                 follows,
             });
         };
-        if self.liveness.is_isolated() {
+        // The heir's claim would not count if a decision came between.
+        if self.liveness.is_isolated() || self.is_handing_over(&self.node) {
             return None;
         }
         let mut changes = if review { self.review() } else { Vec::new() };
@@ -256,19 +264,42 @@ impl Decider {
             .any(|router| self.liveness.is_in_touch(router) && self.liveness.is_fit(router))
     }
 
+    /// Whether `leader` has been told to stop, and another coordinator can take its place.
+    fn is_handing_over(&self, leader: &Node) -> bool {
+        self.liveness.is_leaving(leader) && departures::has_heir(&self.state, &self.liveness)
+    }
+
+    /// What to tell a process that asks where it stands, if this coordinator leads.
+    pub fn standing(&self, node: &Node) -> Option<Standing> {
+        let (state, liveness, drains) = (&self.state, &self.liveness, &self.views.drains);
+        let report = self.term().and(liveness.report(node))?;
+        let is_stuck = liveness.now >= self.last.decision + timing::LEAVES_UNANSWERED_AFTER;
+        let is_needed = || departures::has_work_to_hand_over(state, liveness, drains, node);
+        Some(Standing {
+            state: overview::condition(state, liveness, drains, node, report).into(),
+            may_stop: report.is_leaving && (is_stuck || state.halted.is_some() || !is_needed()),
+        })
+    }
+
     fn should_claim(&self) -> bool {
-        let vacant = self
-            .state
-            .leader
-            .as_ref()
-            .is_none_or(|(old, _)| old.address == self.node.address);
+        if self.liveness.is_leaving(&self.node) {
+            return false;
+        }
+        let leader = self.state.leader.as_ref().map(|(leader, _)| leader);
+        let vacant =
+            leader.is_none_or(|old| old.address == self.node.address || self.is_handing_over(old));
         // A leader that is cut off from every worker evicts them all but keeps logging. So a leader
         // also counts as inactive while it has no workers and this coordinator can hear some.
         let last_active = self.last.decision.min(self.last.had_workers);
-        let has_left =
-            (self.state.leader.as_ref()).is_some_and(|(old, _)| self.liveness.has_left(old));
+        let has_left = leader.is_some_and(|old| self.liveness.has_left(old));
+        let patience = timing::TAKEOVER_AFTER_SILENCE.max(self.liveness.starved_silence());
+        let patience = timing::with_grace(patience);
+        let is_silent =
+            |old| self.liveness.heard(old).is_some() && self.liveness.silence(old) > patience;
         let time_limit = if has_left {
             timing::TAKEOVER_AFTER_HANGUP
+        } else if leader.is_some_and(is_silent) {
+            patience.min(timing::with_grace(timing::TAKEOVER_AFTER))
         } else {
             timing::TAKEOVER_AFTER
         };
@@ -294,19 +325,17 @@ impl Decider {
     /// The changes from one periodic review. All other decisions depend on the membership, so a
     /// change of membership is logged first and alone.
     fn review(&mut self) -> Vec<Change> {
-        let Self {
-            state, liveness, ..
-        } = &*self;
+        let (state, liveness) = (&self.state, &self.liveness);
         let evictions = histories::evictions(state, liveness);
         if !evictions.is_empty() {
             return evictions;
         }
-        let restraint = membership::Restraint {
-            needs_calm: (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval),
-            defers_balancing: self.schedule.defers_balancing(state, liveness.now),
-        };
-        let mut changes =
-            membership::changes(&state.layout, liveness, self.positions.len(), restraint);
+        let needs_calm = (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval);
+        let assignment = (self.routers).review(state, liveness, self.positions.len(), needs_calm);
+        let mut changes = membership::changes(&state.layout, liveness);
+        if assignment != state.layout.assignment {
+            changes.push(Change::AssignRouters(assignment));
+        }
         let members = state.layout.workers.len().min(1000) as u32;
         if liveness.now < self.last.admission + timing::ADMISSION_SPACING * members {
             changes.retain(|change| !matches!(change, Change::Admit(_)));

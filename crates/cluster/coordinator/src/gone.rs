@@ -20,16 +20,19 @@ pub struct Roll {
 }
 
 impl Roll {
-    /// Notes who is alive. A worker that is being drained is meant to go.
+    /// Notes who is alive. A worker that an operator drains is meant to go, and one that is only stopped is not.
     pub fn call(&mut self, state: &ControlState, liveness: &Liveness) {
         let now = liveness.now;
         if now >= self.next_call {
             self.next_call = now + ROLL_CALL_INTERVAL;
-            let alive = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+            let alive = liveness
+                .all()
+                .filter(|(node, it)| !liveness.is_dead(node) && !it.report.is_leaving);
             (self.alive_at).extend(alive.map(|(node, _)| (node.name.clone(), now)));
             self.alive_at.retain(|_, at| now < *at + LISTED_FOR);
         }
-        for member in state.layout.workers.values().filter(|it| it.draining) {
+        let members = state.layout.workers.values();
+        for member in members.filter(|it| it.draining && !liveness.is_leaving(&it.node)) {
             self.alive_at.remove(&member.node.name);
         }
     }

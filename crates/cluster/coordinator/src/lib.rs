@@ -10,7 +10,7 @@
 //! The crate depends on `control` and `follower` for the log, on `hypercube` for planning, on `net`
 //! for heartbeats, and on `checkpoint` and `transfer` for maintaining the store. This file has the
 //! event loop and the I/O. Start with `decider.rs`, which chooses the next entry. It calls
-//! `cuts.rs` for versions, `membership.rs` for nodes, `controller.rs` for each view, and
+//! `cuts.rs` for versions, `membership.rs` and `routers.rs` for nodes, `controller.rs` for each view, and
 //! `checkpoints.rs`.
 
 mod activation;
@@ -23,6 +23,7 @@ mod controller;
 mod cover;
 mod cuts;
 mod decider;
+mod departures;
 mod drains;
 mod endings;
 mod gauges;
@@ -52,6 +53,8 @@ mod reshape_delay;
 mod restores;
 mod retries;
 mod room;
+mod routers;
+mod slow_routers;
 mod snapshots;
 mod space;
 mod starvation;
@@ -87,6 +90,7 @@ use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
 use crate::janitor::{Findings, Janitor};
 use crate::reservations::Reservations;
+use crate::routers::Reading;
 use crate::snapshots::Snapshots;
 use crate::writers::{Strangers, Writers};
 
@@ -186,6 +190,7 @@ pub async fn run(
         writers,
         last_pass: None,
         next_link_tests: Duration::ZERO,
+        reading: Default::default(),
         endpoint,
         log,
         control,
@@ -233,6 +238,8 @@ struct Coordinator {
     /// When the janitor's last pass began, and the newest checkpoint at that time.
     last_pass: Option<(Duration, [Option<Version>; 2])>,
     next_link_tests: Duration,
+    /// What routers were last told to read, and when.
+    reading: (Reading, Duration),
     /// Until when to wait for the last entry to be read back.
     awaiting: Option<Duration>,
     /// The newest layout, encoded once some worker needs all of it.
@@ -289,6 +296,7 @@ impl Coordinator {
                 self.decide();
                 self.tend_store();
                 self.request_link_tests();
+                self.tell_routers_what_to_read();
                 wake.as_mut().reset(now + self.decider.time_limit());
             }
         }
@@ -321,6 +329,13 @@ impl Coordinator {
                     &decider.policy,
                 );
                 self.endpoint.reply(&caller, Reply::Status(status));
+            }
+            Incoming::Call(caller, Call::Standing(node)) => {
+                let unknown = || Reply::Refused("this coordinator does not lead it".into());
+                let reply = decider
+                    .standing(&node)
+                    .map_or_else(unknown, Reply::Standing);
+                self.endpoint.reply(&caller, reply);
             }
             Incoming::Notice(..) | Incoming::Call(..) => {}
         }
@@ -492,6 +507,18 @@ impl Coordinator {
                 let request = self.endpoint.encode_notice(Notice::LinkTest(test));
                 self.endpoint.host().send(&address, request);
             }
+        }
+    }
+
+    fn tell_routers_what_to_read(&mut self) {
+        let (now, reading) = (self.decider.liveness.now, &self.decider.routers.reading);
+        let is_due = now >= self.reading.1 + timing::READING_REPEATED_EVERY;
+        if self.decider.term().is_some() && (is_due || *reading != self.reading.0) {
+            for (router, partitions) in reading {
+                let notice = (self.endpoint).encode_notice(Notice::Reading(partitions.clone()));
+                self.endpoint.host().send(&router.address, notice);
+            }
+            self.reading = (reading.clone(), now);
         }
     }
 

@@ -11,7 +11,7 @@
 //! - *On time*: it has been heard as recently as a healthy node is.
 //! - *Overdue*: it is nearly suspect. This matters only if another worker has already failed.
 //! - *Suspect*: a worker's cells are rebuilt elsewhere, but it is still a member (`suspects.rs`).
-//! - *Dead*: a worker is evicted, and a router loses its partitions (`membership.rs`).
+//! - *Dead*: a worker is evicted, and a router loses its partitions (`membership.rs`, `routers.rs`).
 //!
 //! A node that sends heartbeats may still be cut off from its peers. It then falls behind them or,
 //! if it is a router, reports that no worker answers it. Such a node is *quarantined* for a while.
@@ -330,7 +330,9 @@ impl Liveness {
     /// Why `node` was found unfit, for the operator.
     pub fn eviction_reason(&self, node: &Node) -> String {
         let report = self.report(node);
-        if self.has_left(node) {
+        if self.is_leaving(node) {
+            "it was told to stop".into()
+        } else if self.has_left(node) {
             "it closed its connection, and opened no other".into()
         } else if self.has_lost_segments(node) {
             "its disk lost rows that had been frozen".into()
@@ -356,6 +358,16 @@ impl Liveness {
                 && !self.links.leave_out(node)
         };
         self.heard.iter().filter(is_available).map(|(node, _)| node)
+    }
+
+    /// Those of them that have not been told to stop.
+    pub fn staying(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.available(role).filter(|node| !self.is_leaving(node))
+    }
+
+    /// Whether `node` has been told to stop, and waits for its work to be taken over.
+    pub fn is_leaving(&self, node: &Node) -> bool {
+        self.report(node).is_some_and(|it| it.is_leaving)
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&Node, &Heard)> {

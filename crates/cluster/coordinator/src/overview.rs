@@ -127,7 +127,8 @@ fn damage(liveness: &Liveness) -> Vec<Damage> {
     Damage::merge(living.flat_map(|(_, heard)| &heard.report.damage))
 }
 
-fn condition(
+/// The word for the state of a node that is being heard.
+pub fn condition(
     state: &ControlState,
     liveness: &Liveness,
     drains: &Drains,
@@ -140,6 +141,7 @@ fn condition(
         .is_some_and(|(leader, _)| leader == node);
     match node.role {
         _ if liveness.is_quarantined(node) || liveness.links.blame(node) => "cut off",
+        _ if report.is_leaving => "draining",
         Role::Worker => match report.member.and_then(|id| state.layout.workers.get(&id)) {
             None => "joining",
             Some(member) if !member.draining => "up",

@@ -25,13 +25,13 @@ pub struct ReshapeDelay {
 
 impl ReshapeDelay {
     /// How many workers to plan for, given that `present` workers can hold cells and the membership
-    /// has not changed for `stability`.
+    /// has not changed for `stability`. Workers that are `leaving` are expected back, like lost ones.
     pub fn workers(
         &mut self,
         state: &ControlState,
         grid: &Grid,
         cells: &[CellLoad],
-        present: usize,
+        (present, leaving): (usize, usize),
         stability: Duration,
         now: Duration,
     ) -> usize {
@@ -44,7 +44,7 @@ impl ReshapeDelay {
         let missing = grid.cells.len().saturating_sub(present);
         let is_bearable = missing * CELLS_FOR_EACH_SHARED <= grid.cells.len()
             && (self.overloaded_since).is_none_or(|since| now < since + timing::OVERLOADED_FOR);
-        let is_draining = state.layout.workers.len() > present;
+        let is_draining = state.layout.workers.len() > present + leaving;
         let may_need_room = |it: &Deployment| {
             it.suspension().is_some() && !it.has_let_go && it.options.memory_limit.is_none()
         };
@@ -90,7 +90,7 @@ mod tests {
         }; 100];
         let (mut reshape_delay, state) = (ReshapeDelay::default(), ControlState::default());
         (seconds.map(Duration::from_secs))
-            .map(|now| reshape_delay.workers(&state, &grid, &cells, left as usize, now, now))
+            .map(|now| reshape_delay.workers(&state, &grid, &cells, (left as usize, 0), now, now))
     }
 
     #[test]

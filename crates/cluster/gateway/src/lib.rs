@@ -531,6 +531,12 @@ impl Client {
         lock(&self.0.newest).1.elapsed()
     }
 
+    /// If this gateway has been told to stop, how much has passed of the time that it stays, from 0 to 1.
+    pub fn departure(&self) -> Option<f64> {
+        let passed = self.0.endpoint.leaving_for()?;
+        Some(passed.div_duration_f64(timing::CLIENTS_SENT_AWAY_OVER))
+    }
+
     /// Whether the cluster is taking input and answering for every view, and if not, why.
     pub fn health(&self) -> Result<(), String> {
         let state = self.0.control.state();
@@ -548,7 +554,9 @@ impl Client {
         // The only router keeps its partitions even if it is stuck.
         let is_undelivered = lock(&self.0.delivered).1.elapsed() > timing::UNDELIVERED_AFTER
             && state.head() >= state.frontier() + MANY_UNDELIVERED_VERSIONS;
-        if state.head() == 0 {
+        if self.departure().is_some() {
+            Err("this gateway is stopping".into())
+        } else if state.head() == 0 {
             Err("there is no version yet".into())
         } else if !self.0.control.is_log_confirmed(&state) {
             Err(LOG_UNCONFIRMED.into())

@@ -59,6 +59,7 @@ struct Process {
     peers: Mutex<Peers>,
     gatherings: Mutex<Gatherings>,
     news: Notify,
+    told_to_stop_at: OnceLock<Instant>,
 }
 
 struct Calls {
@@ -182,6 +183,17 @@ impl Endpoint {
     /// Sends the next heartbeat now, because a coordinator is waiting for what it says.
     pub fn hurry_report(&self) {
         self.0.process.news.notify_one();
+    }
+
+    /// For how long this process has been [handing its work over](Self::leave), if it is.
+    pub fn leaving_for(&self) -> Option<Duration> {
+        self.0.process.told_to_stop_at.get().map(Instant::elapsed)
+    }
+
+    /// Has this process's heartbeats say that it is leaving.
+    pub fn start_leaving(&self) {
+        self.0.process.told_to_stop_at.get_or_init(Instant::now);
+        self.hurry_report();
     }
 
     /// A number that this node has not used before, and that no other is likely to.

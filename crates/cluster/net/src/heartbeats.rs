@@ -32,6 +32,7 @@ pub async fn heartbeats(endpoints: Vec<Endpoint>, host: Arc<dyn Host>) {
             report: NodeReport {
                 wall_micros,
                 has_clock_jumped,
+                is_leaving: first.leaving_for().is_some(),
                 newest_messages: crate::versions::newest(),
                 ..report
             },

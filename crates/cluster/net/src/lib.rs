@@ -26,6 +26,7 @@ mod note;
 mod parcel;
 mod patch;
 mod peers;
+mod standing;
 mod status;
 mod tcp;
 pub mod versions;
@@ -49,6 +50,7 @@ pub use note::{Note, keep_notes, read_note};
 pub use parcel::{for_process, only_for};
 pub use patch::{Patch, Patched};
 pub use peers::{LinkTest, SilentPeer};
+pub use standing::Standing;
 pub use status::{
     Admission, CheckpointStatus, CopyProgress, Copying, GoneNode, NodeStatus, PlanStatus, Status,
     StreamReport, ViewStatus, WorkerStatus,

@@ -3,7 +3,7 @@
 //! Any message may be lost or repeated. Each one is therefore either safe to apply twice, or
 //! carries a number by which the receiver drops a repeat.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -142,6 +142,8 @@ pub enum Notice {
         /// The last version to route.
         through: Version,
     },
+    /// Leader to router: the partitions to read. It stands by for those that the layout does not give it.
+    Reading(BTreeSet<u32>),
 }
 
 /// A message that is answered with a [`Reply`].
@@ -199,6 +201,8 @@ pub enum Call {
     Retrace(u64, crate::Retrace),
     /// Gateway to router: of the scan with this number, the page with that. The first call says what to scan.
     Records(u64, u64, Option<Box<crate::Scan>>),
+    /// Any process to every coordinator, of which the leader answers: where does this node stand?
+    Standing(Node),
 }
 
 /// What a gateway can ask a router about the input in one version.
@@ -246,6 +250,8 @@ pub enum Reply {
     Impossible(String),
     /// The answer to [`Call::Records`].
     Records(Result<crate::ScanPage, skewproof_query::SqlError>),
+    /// The answer to [`Call::Standing`].
+    Standing(crate::Standing),
 }
 
 /// One router's rows for one worker in one version.
@@ -437,6 +443,13 @@ pub struct NodeReport {
     pub thread_seconds: f64,
     /// Whether no worker has answered a router's probes for a while.
     pub isolated: bool,
+    /// The last version that a router has routed in all its partitions.
+    pub routed: Version,
+    /// The partitions that a router stands by for, each with the last version whose input it has read,
+    /// once it has found where to start.
+    pub standing_by: BTreeMap<u32, Option<Version>>,
+    /// Whether its process has been told to stop. Each heartbeat fills it in.
+    pub is_leaving: bool,
     /// Rises, a few times a second, while the role reads all its messages.
     pub round: u64,
     /// The peers from which the node has been waiting in vain to hear, as of that round.

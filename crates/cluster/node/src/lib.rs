@@ -10,6 +10,7 @@
 //! them. A gateway runs on the caller's runtime, so its heartbeats and its costly subscriptions have
 //! threads of their own. A process with several workers has one more thread for its sockets (`workers.rs`).
 
+mod presence;
 mod workers;
 
 use std::net::SocketAddr;
@@ -33,13 +34,15 @@ use skewproof_worker as worker;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::{mpsc, oneshot, watch};
 
+pub use crate::presence::Presence;
+
 const INBOX_MESSAGES: usize = 2048;
 /// The number of a worker's blocking threads, which it uses only for DNS lookups. A migration makes
 /// it look up hundreds of names at once, and a thread for each would be costly.
 const NAME_LOOKUPS: usize = 2;
 
 /// What every node is told when it starts.
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct NodeConfig {
     /// Unique in the cluster.
     pub name: String,
@@ -60,6 +63,8 @@ pub struct NodeConfig {
     pub frozen_limit: Option<u64>,
     /// With it, this node talks only to nodes that have a certificate from the same authority.
     pub tls: Option<NodeTls>,
+    /// Where the node makes itself known to the rest of its process.
+    pub presence: Presence,
 }
 
 /// Runs `count` workers on at most so many `threads`, until one of them fails.
@@ -113,6 +118,7 @@ pub async fn run_client(
     let endpoint = setup.open()?;
     start_heartbeats(endpoint.clone(), &setup)?;
     let (client, tasks) = Client::new(endpoint, inbox, log);
+    (setup.config.presence.client).get_or_init(|| client.clone());
     if let Some(bytes) = memory_limit {
         client.limit_read_memory(bytes as usize);
     }
@@ -258,11 +264,9 @@ impl NodeSetup {
         let listener = Listener::new(listener, self.config.tls.clone().map(|tls| tls.acceptor));
         let tells_hangups = self.node.role == Role::Coordinator;
         tokio::spawn(listen(listener, self.inbox.clone(), tells_hangups));
-        Ok(Endpoint::new(
-            self.node.clone(),
-            &self.config.coordinators,
-            machine,
-        ))
+        let endpoint = Endpoint::new(self.node.clone(), &self.config.coordinators, machine);
+        (self.config.presence.endpoint).get_or_init(|| endpoint.clone());
+        Ok(endpoint)
     }
 }
 
@@ -292,6 +296,7 @@ mod tests {
             hot_limit: None,
             frozen_limit: None,
             tls: None,
+            presence: Presence::default(),
         };
         let (hear, heard) = channel();
         std::thread::spawn(move || {

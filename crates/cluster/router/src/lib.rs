@@ -228,6 +228,8 @@ impl Router {
                 }
                 tokio::task::yield_now().await;
             }
+            self.intake.close_delivered(&self.state);
+            self.intake.report(&self.state, &mut self.endpoint.report());
             // Start history sources only after closing versions, so that a build's last version of
             // history is already in the cache of recent rows.
             self.background
@@ -284,11 +286,15 @@ impl Router {
             self.late.adopt(&state.layout);
         }
         self.derived.adopt(&state);
-        if state.halted.is_some() || self.background.is_halting() {
+        self.adopt_partitions();
+    }
+
+    fn adopt_partitions(&mut self) {
+        if self.state.halted.is_some() || self.background.is_halting() {
             self.intake = Intake::default();
         } else {
             self.intake.adopt(
-                &state,
+                &self.state,
                 self.endpoint.node(),
                 &self.log,
                 &self.blobs,
@@ -305,6 +311,10 @@ impl Router {
     }
 
     fn take(&mut self, partition: u32, arrival: Arrival) -> anyhow::Result<()> {
+        if !self.intake.is_own(partition) {
+            self.intake.stand_by(partition, arrival, &self.state);
+            return Ok(());
+        }
         match (arrival, self.intake.readers.get_mut(&partition)) {
             (Arrival::Start(version, state), _) => {
                 let reader = PartitionReader::new(partition, version, *state);
@@ -577,6 +587,12 @@ impl Router {
             }
             Incoming::Notice(_, Notice::RouteAgain { views, through }) => {
                 self.route_again(views, through)
+            }
+            Incoming::Notice(from, Notice::Reading(partitions)) => {
+                if (self.state.leader.as_ref()).is_some_and(|(leader, _)| leader.address == from) {
+                    self.intake.want(partitions);
+                    self.adopt_partitions();
+                }
             }
             Incoming::Notice(_, Notice::EndErrand(errand)) => self.errands.end(errand),
             Incoming::Notice(..) | Incoming::Call(..) => {}

@@ -163,6 +163,14 @@ impl PartitionReader {
         (cut.position(self.partition).offset <= self.position().offset).then_some(&**cut)
     }
 
+    /// The last version whose entries have all been read.
+    pub fn read_through(&self, control: &ControlState) -> Version {
+        let offset = self.position().offset;
+        let read =
+            (control.cuts).partition_point(|it| it.position(self.partition).offset <= offset);
+        (read.checked_sub(1)).map_or(self.version, |last| control.cuts[last].version)
+    }
+
     /// Whether a logged cut is waiting for more of this partition.
     pub fn is_behind(&self, control: &ControlState) -> bool {
         control.head() > self.version && self.ready_cut(control).is_none()

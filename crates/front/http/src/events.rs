@@ -18,7 +18,7 @@ use std::time::Duration;
 use axum::body::Body;
 use axum::extract::rejection::QueryRejection;
 use axum::extract::{Query, Request, State};
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -30,9 +30,9 @@ use skewproof_query::{SqlError, Type, Value};
 use skewproof_serve::{Claim, Cursor, Subscription};
 use tokio::time::{Instant, sleep_until};
 
-use crate::Rejection;
 use crate::body::Bodies;
 use crate::guard::Caller;
+use crate::{CLOSED_FROM, Rejection, STOPPING};
 
 /// A comment is sent after this much silence, so that proxies keep the connection.
 const KEEP_ALIVE: Duration = Duration::from_secs(15);
@@ -106,6 +106,9 @@ async fn respond(
     queries: Vec<(Option<usize>, String)>,
     every_ms: Option<u64>,
 ) -> Result<Response, Rejection> {
+    if client.departure().is_some() {
+        return Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, STOPPING));
+    }
     let mut memory = client.pools().subscriptions.account(user).claim();
     memory.set(
         queries
@@ -132,7 +135,13 @@ async fn respond(
             yielded_at = Instant::now();
         }
     }
-    let chunks = futures::stream::unfold(Events { feeds, memory }, |mut events| async move {
+    let events = Events {
+        feeds,
+        memory,
+        client: client.clone(),
+        sent_away_at: rand::random_range(0.0..CLOSED_FROM),
+    };
+    let chunks = futures::stream::unfold(events, |mut events| async move {
         Some((Ok::<_, Infallible>(events.next_chunk().await?), events))
     });
     let headers = [
@@ -147,6 +156,9 @@ struct Events {
     /// In the order of their turns.
     feeds: VecDeque<Feed>,
     memory: Claim,
+    client: Client,
+    /// When in its gateway's departure it ends. If all ended together, they would swamp the other gateways.
+    sent_away_at: f64,
 }
 
 impl Events {
@@ -167,7 +179,10 @@ impl Events {
 
     /// Gives each subscription one turn, as far as the chunk has room.
     fn write_ready(&mut self, chunk: &mut Vec<u8>) {
-        let is_allowed = self.memory.set(self.memory.bytes());
+        let is_allowed = match self.client.departure() > Some(self.sent_away_at) {
+            true => Err(SqlError::new("57P01", STOPPING)),
+            false => self.memory.set(self.memory.bytes()),
+        };
         for _ in 0..self.feeds.len() {
             let Some(mut feed) = self.feeds.pop_front_if(|_| chunk.len() < CHUNK_BYTES) else {
                 return;

@@ -12,12 +12,14 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use axum::extract::Request;
 use axum::http::{HeaderMap, Method, StatusCode, header};
 
 use crate::Rejection;
 use crate::rejection::shorten;
+use crate::siblings::{Origin, origin_among};
 
 const SETTING: &str = "--allowed-hosts (or SKEWPROOF_ALLOWED_HOSTS)";
 
@@ -61,6 +63,8 @@ pub struct Hosts {
     /// The names that an operator has allowed. Their pages are trusted too, because a proxy may
     /// replace `Host` and leave `Origin` alone. `*` trusts no page.
     pub allowed: Vec<HostPattern>,
+    /// Where browsers reach each of the cluster's gateways. Their pages are trusted.
+    pub siblings: Arc<[Origin]>,
 }
 
 impl Hosts {
@@ -83,6 +87,7 @@ impl Hosts {
         let foreign = match (page.map(authority_of), text(headers, "sec-fetch-site")) {
             (Some(page), _) if host.is_some_and(|host| host.eq_ignore_ascii_case(page)) => None,
             (Some(page), _) if self.trusts(name_of(page)) => None,
+            (Some(_), _) if origin_among(&self.siblings, headers).is_some() => None,
             (Some(page), _) => Some(format!("\"{}\"", shorten(page))),
             (None, None | Some("same-origin" | "none")) => None,
             (None, Some(_)) => Some("another site".to_owned()),
@@ -142,6 +147,7 @@ mod tests {
         let hosts = Hosts {
             own: vec![parse(&"front1")],
             allowed: allowed.iter().map(parse).collect(),
+            siblings: ["http://front2:1".parse().expect("an origin")].into(),
         };
         let request = (headers.iter()).fold(Request::post("/v1/sql"), |request, (name, value)| {
             request.header(*name, value.as_bytes())
@@ -190,6 +196,7 @@ mod tests {
                 assert!(!from(header, page), "{page}");
             }
         }
+        assert!(from("origin", "http://front2:1") && !from("origin", "http://front2:2"));
         assert!(from("sec-fetch-site", "none") && from("sec-fetch-site", "same-origin"));
         assert!(!from("sec-fetch-site", "cross-site") && !from("sec-fetch-site", "same-site"));
     }

@@ -11,9 +11,11 @@ mod console;
 mod decode;
 mod events;
 mod guard;
+mod health;
 mod hosts;
 mod ingest;
 mod rejection;
+mod siblings;
 
 use std::convert::Infallible;
 use std::future;
@@ -31,13 +33,19 @@ pub use decode::{
 };
 pub use events::to_json;
 use futures::FutureExt;
+pub use health::serve_health;
 pub use hosts::{HostPattern, Hosts};
 use ingest::Ingest;
 pub use rejection::Rejection;
+pub use siblings::Origin;
 use skewproof_gateway::Client;
 use skewproof_security::{ConnectionLimits, Gate, Listener, Place};
 use tokio::net::TcpListener;
 use tower::{ServiceExt, service_fn};
+
+/// The point in a gateway's [departure](Client::departure) by which it has sent its clients away.
+const CLOSED_FROM: f64 = 0.75;
+const STOPPING: &str = "this gateway is stopping: use another";
 
 /// Answers HTTP requests to `hosts` for ever: anyone's, or those that pass `gate`.
 pub async fn serve(
@@ -64,14 +72,20 @@ pub async fn serve(
     }
     // Only these need no token.
     let open = Router::new()
-        .merge(console::page())
+        .merge(console::page(&hosts.siblings))
         .route("/healthz", get("ok\n"))
         .route("/readyz", get(ready));
-    let router = open.merge(guarded).with_state(client);
+    let sharing = middleware::from_fn_with_state(hosts.siblings.clone(), siblings::share);
+    let router = open
+        .merge(guarded)
+        .layer(sharing)
+        .with_state(client.clone());
     // Nearly all requests are ingest, so those bypass the router and its middleware.
     let answer = Arc::new(move |place: &Place, request: Request| {
         let admitted = connections::admit(place, users.as_ref(), request.headers());
-        if let Err(rejection) = hosts.check(&request).and(admitted) {
+        if let Err(rejection) =
+            (hosts.check(&request).and(admitted)).and_then(|()| check_open(&client, &request))
+        {
             let (head, body) = request.into_parts();
             let refusal = async move { Ok(guard::refuse(rejection, &head.headers, body).await) };
             refusal.boxed().right_future()
@@ -94,9 +108,14 @@ pub async fn serve(
     axum::serve(AxumListener(listener), for_each_connection).await
 }
 
+/// A gateway that is about to stop takes no more requests, so that those which it has can end.
+fn check_open(client: &Client, request: &Request) -> Result<(), Rejection> {
+    if client.departure() > Some(CLOSED_FROM) && request.uri().path() != "/healthz" {
+        return Err(Rejection::new(StatusCode::SERVICE_UNAVAILABLE, STOPPING));
+    }
+    Ok(())
+}
+
 async fn ready(State(client): State<Client>) -> Result<&'static str, Rejection> {
-    client
-        .health()
-        .map_err(|reason| Rejection::new(StatusCode::SERVICE_UNAVAILABLE, reason))?;
-    Ok("ready\n")
+    health::readiness(client.health())
 }

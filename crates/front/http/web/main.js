@@ -1,7 +1,7 @@
 // Polls the cluster's status, turns its counters into rates, and has each panel draw itself.
 
 import { chosen, viewLink } from "./address.js";
-import { isSigningIn, pause, request } from "./api.js";
+import { askAny, isSigningIn, pause } from "./api.js";
 import * as dashboard from "./dashboard.js";
 import * as definition from "./definition.js";
 import * as grid from "./grid.js";
@@ -47,7 +47,7 @@ function sample(before, after) {
 async function poll() {
   let next;
   try {
-    next = await (await request("v1/status", { signal: AbortSignal.timeout(PATIENCE_MS) })).json();
+    next = await askAny("v1/status", AbortSignal.timeout(PATIENCE_MS));
   } catch (error) {
     outage = error.message;
     health.drawOutage();

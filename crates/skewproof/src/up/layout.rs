@@ -178,6 +178,7 @@ impl LocalCluster {
                 default_input_partitions(args).to_string(),
             ),
         };
+        let urls = Vec::from_iter(self.gateways.iter().map(|it| self.http_url(it))).join(",");
         let mut gateways = self.gateways.iter();
         for node in &mut self.nodes {
             let mut flags = vec![
@@ -208,6 +209,7 @@ impl LocalCluster {
                         [
                             ("--sql-listen", listen(at.sql)),
                             ("--http-listen", listen(at.http)),
+                            ("--gateway-urls", urls.clone()),
                         ]
                     });
                     flags.extend(log.iter().cloned().chain(public.into_iter().flatten()));

@@ -35,6 +35,7 @@ mod scenario;
 mod setup;
 mod sharing;
 mod shortened_log;
+mod sick;
 mod sinks;
 mod strides;
 mod succession;

@@ -25,7 +25,7 @@ use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
     bad_links, elastic, failover, first_plan, frozen, isolation, lost_machine, overload, polling,
-    redefinition, sharing, shortened_log, succession, takeover, unheard, wrong_clocks,
+    redefinition, sharing, shortened_log, sick, succession, takeover, unheard, wrong_clocks,
 };
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
@@ -94,6 +94,10 @@ pub enum Scenario {
     Replicas,
     /// A worker dies, pauses or slows down under a view with two copies. No reader may wait for it.
     Failover,
+    /// A router or the leader is sick, and then nodes are told to stop in turn. No dashboard may wait for them.
+    Sick,
+    /// Nodes are told to stop at any moment, in half the runs among any other faults.
+    Handover,
     /// A recovery loses a worker that it is filling, or a router. It must keep what it has loaded.
     Takeover,
     /// Costly views lag, and are suspended, resumed, replaced and dropped, with faults or without. Every answer
@@ -163,7 +167,11 @@ impl Run {
         count_nodes(scenario, &mut setup);
         if matches!(
             scenario,
-            Scenario::LostMachine | Scenario::Overload | Scenario::Failover | Scenario::Takeover
+            Scenario::LostMachine
+                | Scenario::Overload
+                | Scenario::Failover
+                | Scenario::Takeover
+                | Scenario::Sick
         ) {
             // A change of plan is given up only at an eviction.
             setup.policy.replanning = Arc::new(ByTraffic);
@@ -221,15 +229,8 @@ impl Run {
         if self.scenario == Scenario::Succession {
             succession::replace_another_cluster(&self.world, &self.setup, random).await;
         }
-        if self.scenario == Scenario::FirstPlan {
-            return (timeout(RECOVERY_LIMIT, first_plan::play(clients, random)).await)
-                .unwrap_or(Err((Promise::Converges, "a view is not whole".into())));
-        }
-        match self.scenario {
-            Scenario::Overload => return overload::play(clients, random).await,
-            Scenario::Failover => return failover::play(clients, random).await,
-            Scenario::Takeover => return takeover::play(clients, random).await,
-            _ => {}
+        if let Some(outcome) = self.play_with_own_schema().await {
+            return outcome;
         }
         timeout(RECOVERY_LIMIT, self.define())
             .await
@@ -262,6 +263,7 @@ impl Run {
                 let altering = clients.keep_altering_replicas(duration);
                 join(altering, nemesis.run(Fault::ALL)).await;
             }
+            Scenario::Handover => sick::hand_over(clients, &nemesis, duration, random).await,
             Scenario::Isolation => isolation::play(clients, &nemesis, duration, random).await?,
             Scenario::WrongClocks => {
                 wrong_clocks::play(clients, &nemesis, duration, random).await?
@@ -279,6 +281,7 @@ impl Run {
             Scenario::FirstPlan
             | Scenario::Overload
             | Scenario::Failover
+            | Scenario::Sick
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
@@ -292,6 +295,21 @@ impl Run {
             }
         }
         self.recover(work).await
+    }
+
+    /// Plays the scenario, if it is one of those that define their own streams and views.
+    async fn play_with_own_schema(&self) -> Option<Outcome<Duration>> {
+        let (clients, random) = (&self.clients, &self.random);
+        Some(match self.scenario {
+            Scenario::FirstPlan => (timeout(RECOVERY_LIMIT, first_plan::play(clients, random))
+                .await)
+                .unwrap_or(Err((Promise::Converges, "a view is not whole".into()))),
+            Scenario::Overload => overload::play(clients, random).await,
+            Scenario::Failover => failover::play(clients, random).await,
+            Scenario::Sick => sick::play(clients, random).await,
+            Scenario::Takeover => takeover::play(clients, random).await,
+            _ => return None,
+        })
     }
 
     /// Starts those that go on whatever the scenario does.
@@ -494,6 +512,8 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
             {
                 *count = overload::WORKERS
             }
+            Scenario::Sick if *role == Role::Worker => *count = 4,
+            Scenario::Sick | Scenario::Handover => *count = 2.max(*count),
             Scenario::Replicas if *role == Role::Worker => *count += 1,
             Scenario::BadLinks if *role == Role::Worker => *count = bad_links::WORKERS,
             Scenario::BadLinks => *count = 2.max(*count),
@@ -505,8 +525,12 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
 
 /// Chooses what the views of `scenario` read, and whether through ranges.
 fn draw_inputs(scenario: Scenario, setup: &mut Setup, random: &Random) {
-    setup.chains = matches!(scenario, Scenario::CalmChains | Scenario::Chains);
-    let may_expire = matches!(scenario, Scenario::Chains | Scenario::Polling);
+    setup.chains = matches!(scenario, Scenario::CalmChains | Scenario::Chains)
+        || (scenario == Scenario::Handover && random.chance(0.4));
+    let may_expire = matches!(
+        scenario,
+        Scenario::Chains | Scenario::Polling | Scenario::Handover
+    );
     if scenario == Scenario::Expiry || (may_expire && random.chance(0.3)) {
         setup.ranges = true;
         setup.inputs = [Input::Stream(random.chance(0.7).then(|| random.millis(1..3000))); 3];

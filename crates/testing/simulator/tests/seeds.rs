@@ -230,6 +230,26 @@ fn no_reader_waits_for_a_worker_whose_cells_have_second_copies() {
 }
 
 #[test]
+fn no_dashboard_waits_for_a_sick_router_or_leader_or_for_a_node_that_stops() {
+    let faults = [
+        "paused routers",
+        "flapping routers",
+        "routers without the log",
+        "crashes",
+        "paused leaders",
+    ];
+    assert_covers(&run(Scenario::Sick, 0..12), &faults);
+}
+
+#[test]
+fn every_version_is_exact_while_nodes_hand_their_work_over() {
+    assert_covers(
+        &run(Scenario::Handover, 0..60),
+        &["nodes relieved", "migrations", "crashes"],
+    );
+}
+
+#[test]
 fn a_recovery_keeps_its_progress_when_it_loses_a_worker_or_a_router() {
     let counts = run(Scenario::Takeover, 0..16);
     assert_covers(&counts, &["routers lost", "rebuilding workers lost"]);

@@ -13,7 +13,7 @@ mod report;
 
 use std::sync::Arc;
 
-use axum::body::Body;
+use axum::body::{Body, Bytes};
 use axum::extract::{Path, Request, State};
 use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
@@ -26,9 +26,9 @@ use skewproof_postgres::Queries;
 use self::definition::Definition;
 use self::observer::Observer;
 use self::report::ConsoleReport;
-use crate::Rejection;
 use crate::body::Bodies;
 use crate::guard::{self, Caller};
+use crate::{Origin, Rejection};
 
 const MAX_ROWS: usize = 1000;
 /// Keeps the page from loading or running anything that this gateway did not serve.
@@ -74,14 +74,19 @@ const FILES: &[(&str, &str, &str)] = &[
     script!("views.js"),
 ];
 
-/// The console's files.
-pub fn page<S: Clone + Send + Sync + 'static>() -> Router<S> {
-    FILES
-        .iter()
-        .fold(Router::new(), |routes, &(path, media_type, text)| {
+/// The console's files. It may read from its `siblings` too, which a script lists.
+pub fn page<S: Clone + Send + Sync + 'static>(siblings: &[Origin]) -> Router<S> {
+    let siblings = Vec::from_iter(siblings.iter().map(Origin::as_str));
+    let policy = format!("{POLICY}; connect-src 'self' {}", siblings.join(" "));
+    let list = format!("export default {};\n", serde_json::json!(siblings));
+    let files =
+        (FILES.iter()).map(|&(path, media_type, text)| (path, media_type, Bytes::from(text)));
+    files
+        .chain([("/web/siblings.js", "text/javascript", list.into())])
+        .fold(Router::new(), |routes, (path, media_type, text)| {
             let headers = [
                 (header::CONTENT_TYPE, format!("{media_type}; charset=utf-8")),
-                (header::CONTENT_SECURITY_POLICY, POLICY.into()),
+                (header::CONTENT_SECURITY_POLICY, policy.trim_end().into()),
                 (header::CACHE_CONTROL, "no-cache".into()),
             ];
             routes.route(path, get((headers, text)))

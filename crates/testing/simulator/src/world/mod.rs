@@ -61,6 +61,7 @@ pub struct World {
 struct Running {
     process: Process,
     client: Option<Client>,
+    endpoint: Endpoint,
 }
 
 impl World {
@@ -140,6 +141,23 @@ impl World {
         }
     }
 
+    /// Tells the machine's node to stop, and ends it when it would end. Returns whether it was relieved.
+    pub async fn stop(&self, machine: &Machine) -> bool {
+        let Some(Running {
+            process, endpoint, ..
+        }) = self.running.borrow().get(&machine.name).cloned()
+        else {
+            return false;
+        };
+        let Ok(was_relieved) = process.spawn(async move { endpoint.leave().await }).await else {
+            return false;
+        };
+        self.verdict.count("nodes relieved", was_relieved.into());
+        self.kill(machine);
+        self.hang_up(machine);
+        was_relieved
+    }
+
     /// Closes the machine's connections to the coordinators.
     pub fn hang_up(&self, machine: &Machine) {
         for coordinator in self.machines_of(Role::Coordinator) {
@@ -170,7 +188,9 @@ impl World {
         let (log, store) = (self.storage.connect(name), self.bucket.connect());
         let store = store.with_disk(Arc::new(self.disks.clone()));
         let (process, mut client) = (Process::new(name, self.verdict.clone()), None);
-        for (thread, endpoint, inbox) in self.connect(machine, &process, node, &coordinators) {
+        let nodes = self.connect(machine, &process, node, &coordinators);
+        let first = nodes[0].1.clone();
+        for (thread, endpoint, inbox) in nodes {
             let (log, store) = (log.clone(), store.clone());
             let tasks = match role {
                 Role::Coordinator => {
@@ -193,7 +213,14 @@ impl World {
                 process.spawn(task.map(move |result| world.exited(machine, &result)));
             }
         }
-        (self.running.borrow_mut()).insert(name.clone(), Running { process, client });
+        (self.running.borrow_mut()).insert(
+            name.clone(),
+            Running {
+                process,
+                client,
+                endpoint: first,
+            },
+        );
     }
 
     /// Puts a new process on the network. Returns the thread, the endpoint and the inbox of each of its nodes.
