@@ -42,3 +42,18 @@ A view still loses its cells in these cases. If the store never returns, its rea
 - Its machine runs out of memory, or over 4 GiB of rows wait on a worker.
 - It cannot process some record, for an internal error or an expression that takes too much memory. Keeping its cells would refuse that stream's input for ever, and a view that lags is never saved.
 - Its lost rows are over five minutes old, which is the trail's length, or were for a plan that it has left since.
+
+## Why no fix is possible for a store that is lost for good
+
+Input is trimmed only for a store that has been declared to last. If it is lost all the same, no disk has the trimmed records, and a view's cells are their only trace.
+Memory cannot be made to survive a second fault, so the loss can be made less likely, but never ruled out. Keeping all input would rule it out, and a stream without a retention does just that.
+
+| The view | Why nothing can save it |
+|---|---|
+| was already suspended or detached | Its only copy was in the store. |
+| is on a machine that runs out of memory, or dies | The kernel ends the process whatever the cluster decides. |
+| cannot process a record | Its cells hold half a version, which is the state of no version. |
+| lacks rows that were lost with a router long ago | The same holds for cells that wait for rows. A longer trail would move this limit, at a cost to every snapshot. |
+
+What the cluster can do is say so, and give nothing up. `skewproof.checkpoints` and the alert `SkewproofCheckpointFailing` report the store from its first failed request, and each running view shows an error until it has been saved again.
+A view whose checkpoints are gone is [suspended with that reason](pins.md#unreadable-checkpoints), and keeps its input. If the store's objects ever come back, so does the view.

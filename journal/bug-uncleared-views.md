@@ -45,7 +45,7 @@ Another independent tester (a model) read the first fix, and broke it in four wa
 
 ## What remains
 
-By the code, the first of those is still possible for a view that has never been saved, or that also reads a stream with a shorter retention. Neither has been run.
+By the code, the first of those is still possible for a view that has never been saved, or that also reads a stream with a shorter retention. Both were later shown, and [pins](pins.md) have replaced this fix.
 
 ## The test
 

@@ -1,5 +1,9 @@
 """A view that is suspended before its first checkpoint keeps the records from the future that it was built from."""
 
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from datetime import UTC, datetime, timedelta
 
@@ -57,3 +61,27 @@ def test_it_keeps_one_that_had_been_trimmed_before_it_was_created(tmp_path, cloc
         trim_the_log(cluster)
         resume(cluster, "recent")
         assert cluster.sql("SELECT * FROM recent") == [(1,)]
+
+
+def test_a_suspended_view_keeps_up_with_a_producer_whose_clock_is_fast(tmp_path):
+    """Its times are numbers, so no copy is kept of the records from the future."""
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        cluster.sql(f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM s (ms BIGINT) {TRIMMED}")
+        recent = "to_timestamp(ms / 1e3) > now() - INTERVAL '1 second'"
+        cluster.sql(f"CREATE MATERIALIZED VIEW recent AS SELECT ms, count(*) FROM s WHERE {recent} GROUP BY ms")
+        stop = threading.Event()
+
+        def feed():
+            for sequence in itertools.takewhile(lambda _: not stop.wait(0.05), itertools.count()):
+                cluster.produce("s", "p", sequence, ndjson([{"ms": int(time.time() * 1000) + 4000}]))
+
+        with ThreadPoolExecutor() as pool:
+            feeding = pool.submit(feed)
+            try:
+                suspend(cluster, "recent")
+                for _ in range(3):
+                    trim_the_log(cluster)
+                resume(cluster, "recent")
+            finally:
+                stop.set()
+            feeding.result()

@@ -35,6 +35,7 @@ pub async fn take(
     let id = rand::random();
     let copying = async {
         let state = state_at(id, start).await?.without_backups();
+        let state = state.without_spare_unreadable();
         let store = store.of_cluster(state.cluster);
         copy(state, log.clone(), &store, backups, progress).await
     };

@@ -2,8 +2,8 @@
 //! cluster has decided.
 
 use crate::{
-    ControlState, Grid, HistorySource, Migration, Node, STORED, Subject, Version, ViewState,
-    WorkerId,
+    ControlState, Deployment, Grid, HistorySource, Migration, Node, STORED, Subject, Version,
+    ViewState, WorkerId,
 };
 
 /// Applies a control log from its first entry, and answers questions about the resulting state.
@@ -51,11 +51,26 @@ impl Audit {
         self.state.retention.origin_for(None).is_some()
     }
 
-    /// Whether the named view has failed because the input that it needs is gone.
+    /// Whether the named view has failed because the input that it needs is gone, or waits for a checkpoint
+    /// that could not be read, its own or a source's.
     pub fn has_lost(&self, name: &str) -> bool {
         let mut views = self.state.layout.views.values();
         views.any(|deployment| {
-            deployment.view.name == name && deployment.lifecycle.failure().is_some()
+            let is_unreadable = |it: &Deployment| {
+                it.is_stopped()
+                    && self
+                        .state
+                        .checkpoints
+                        .has_misread(Subject::View(it.view.id))
+            };
+            let sources = || {
+                self.state
+                    .layout
+                    .with_sources(deployment.view.id)
+                    .into_iter()
+            };
+            deployment.view.name == name
+                && (deployment.lifecycle.failure().is_some() || sources().any(is_unreadable))
         })
     }
 

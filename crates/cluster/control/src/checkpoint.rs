@@ -86,6 +86,8 @@ pub struct Saved {
     pub input_bytes: Vec<(u64, u64)>,
     /// For the state of a partition, the views that it makes [outlasting](Checkpoint::outlasting).
     pub outlasting: Vec<ViewId>,
+    /// For the state of a partition, when its records will have left the ranges of some suspended views.
+    pub leaving: Vec<(ViewId, i64)>,
     /// For an archive, where it ends and the partition's saved state there. `records` are that state's.
     pub end: Option<(Position, Blob)>,
     /// For a cell, whether it is [attachable](ViewCheckpoint::attachable).
@@ -106,6 +108,7 @@ impl Saved {
             records: Vec::new(),
             input_bytes: Vec::new(),
             outlasting: Vec::new(),
+            leaving: Vec::new(),
             end: None,
             is_attachable: false,
         }

@@ -3,7 +3,7 @@
 //! Each view keeps its two newest checkpoints, and also its newest verified one if that is older.
 //! All views are saved at common versions, so that they can share the partition states. Otherwise
 //! they are independent: a view that fails to save, or whose blobs are damaged, does not affect the
-//! others.
+//! others. A checkpoint that could not be read is kept too (see `unreadable.rs`).
 //!
 //! # Why a logged checkpoint is usable
 //!
@@ -13,7 +13,7 @@
 //! applied the version.
 //!
 //! An attempt may reuse blobs of an earlier checkpoint, its *base*. The attempt is cancelled
-//! whenever a checkpoint is discarded or distrusted, so a completed checkpoint never refers to a
+//! whenever a checkpoint is misread or distrusted, so a completed checkpoint never refers to a
 //! base that had been dropped. Garbage collection relies on this (see the coordinator's
 //! `janitor.rs`).
 
@@ -23,6 +23,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::View;
 
+use crate::unreadable::Misreads;
 use crate::{Blob, Checkpoint, ControlState, Origin, StepEnd, Subject, Unchanged, Version, ViewId};
 
 /// How many checkpoints each subject keeps: the newest, and one to fall back on.
@@ -47,6 +48,9 @@ pub struct Checkpoints {
     /// The version of the last attempt whose partition states could not be saved.
     #[serde(default)]
     failed_at: Version,
+    /// The kept parts that could not be read.
+    #[serde(default)]
+    pub(crate) misreads: Misreads,
 }
 
 /// Why a subject's newest checkpoint is not trusted as the base of the next one.
@@ -74,8 +78,10 @@ pub enum CheckpointChange {
     /// Ends the running attempt without a checkpoint, because the partition states could not be
     /// saved.
     Fail(String),
-    /// The subject's part of this checkpoint is damaged beyond repair.
+    /// The subject's part of this checkpoint is deleted. Only logs of format 26 have it.
     Discard(Subject, Version, String),
+    /// More of the subject's part of this checkpoint reads wrongly than parity makes up for.
+    Unreadable(Subject, Version, String),
     /// The subject's part of this checkpoint cannot be read at present.
     Distrust(Subject, Version),
     /// The leader has found every object of the checkpoint at this version in a durable store.
@@ -93,6 +99,10 @@ pub enum CheckpointChange {
     ArchiveDamaged,
     /// Whether the leader's last check of the store has failed.
     StoreUnchecked(bool),
+    /// An operator has said that what the store lacks is gone for good.
+    AcceptLoss,
+    /// For some suspended views, the time by which the records of this checkpoint have all left their ranges.
+    Leaving(Version, BTreeMap<ViewId, i64>),
 }
 
 impl Checkpoint {
@@ -160,6 +170,7 @@ impl Checkpoints {
     pub fn covers(&self, views: impl Iterator<Item = ViewId>) -> Option<Version> {
         let is_covered = |subject| {
             self.trusted(subject).is_some()
+                && (subject == Subject::Partitions || !self.has_misread(subject))
                 && self.of(subject).count() >= KEPT.min(self.kept.len())
                 && (self.of(subject).next()).is_some_and(|oldest| oldest.version <= self.verified)
         };
@@ -182,33 +193,71 @@ impl Checkpoints {
     }
 
     /// Forgets the checkpoints that newer ones have replaced, and those of no use to their view.
-    /// The `pinned` ones are never replaced.
+    /// The `pinned` ones are never replaced. A misread one needs a successor that is verified, unless the log
+    /// `is_whole`.
     fn prune(
         &mut self,
-        pinned: &BTreeSet<(ViewId, Version)>,
+        (pinned, is_whole): (&BTreeSet<(ViewId, Version)>, bool),
         is_useful: impl Fn(ViewId, Version) -> bool,
     ) {
+        let (marks, verified) = (self.misreads.clone(), self.verified);
+        let is_replaced = |subject, version, successor: Option<Version>| {
+            let mark = marks.get(&(subject, version));
+            mark.map(|mark| successor > Some(mark.since))
+        };
         let mut newer: BTreeMap<ViewId, usize> = BTreeMap::new();
-        let mut has_verified = BTreeSet::new();
-        for checkpoint in self.kept.iter_mut().rev() {
-            let (version, is_verified) = (checkpoint.version, checkpoint.version <= self.verified);
-            Arc::make_mut(checkpoint).views.retain(|view, _| {
-                let count = newer.entry(*view).or_default();
+        let (mut has_verified, mut successors) = (BTreeSet::new(), BTreeMap::new());
+        let keeps = |view, version| {
+            let successor = successors.get(&view).copied();
+            let is_needed = is_replaced(Subject::View(view), version, successor).map(|it| !it);
+            let is_needed = is_needed.unwrap_or_else(|| {
+                let count = newer.entry(view).or_default();
                 *count += 1;
-                let is_newest_verified = is_verified && has_verified.insert(*view);
-                (*count <= KEPT || is_newest_verified || pinned.contains(&(*view, version)))
-                    && is_useful(*view, version)
+                if version <= verified || is_whole {
+                    successors.entry(view).or_insert(version);
+                }
+                (version <= verified && has_verified.insert(view)) || *count <= KEPT
             });
-        }
-        let (mut left, at_least) = (self.kept.len(), KEPT.min(self.kept.len()));
-        self.kept.retain(|checkpoint| {
-            left -= 1;
-            left < KEPT || !checkpoint.views.is_empty()
+            (is_needed || pinned.contains(&(view, version))) && is_useful(view, version)
+        };
+        let newest = self.newest_version(Subject::Partitions);
+        let successor = newest.filter(|_| is_whole).or(Some(verified));
+        self.retain_parts(keeps, |version| {
+            is_replaced(Subject::Partitions, version, successor) == Some(true)
         });
-        assert!(self.kept.len() >= at_least, "the fallback is never pruned");
         let exists = |subject: &Subject| !matches!(subject, Subject::View(id) if !is_useful(*id, Version::MAX));
         self.doubts.retain(|subject, _| exists(subject));
         self.failures.retain(|subject, _| exists(subject));
+    }
+
+    /// Asks which views each checkpoint `keeps`, newest first. One that is left with none goes, unless it is
+    /// among the newest. If its partition states were misread, it goes only if it `is_spare`.
+    pub(crate) fn retain_parts(
+        &mut self,
+        mut keeps: impl FnMut(ViewId, Version) -> bool,
+        is_spare: impl Fn(Version) -> bool,
+    ) {
+        for checkpoint in self.kept.iter_mut().rev() {
+            let version = checkpoint.version;
+            (Arc::make_mut(checkpoint).views).retain(|view, _| keeps(*view, version));
+        }
+        let mut newer = 0;
+        self.kept.reverse();
+        self.kept.retain(|it| {
+            let is_misread = self
+                .misreads
+                .contains_key(&(Subject::Partitions, it.version));
+            newer += usize::from(!is_misread);
+            let is_fallback = match is_misread {
+                true => !is_spare(it.version),
+                false => newer <= KEPT,
+            };
+            is_fallback || !it.views.is_empty()
+        });
+        self.kept.reverse();
+        self.misreads.retain(|(subject, version), _| {
+            (self.kept.iter()).any(|it| it.version == *version && it.has(*subject))
+        });
     }
 
     /// Adds partitions that were `empty` at every checkpoint, up to `count`.
@@ -227,6 +276,9 @@ impl Checkpoints {
                     .saved_by
                     .get_or_insert_with(|| donor.clone());
                 checkpoint.views.insert(heir, saved);
+                let key = |view| (Subject::View(view), checkpoint.version);
+                let mark = self.misreads.get(&key(donor.id)).copied();
+                self.misreads.extend(mark.map(|it| (key(heir), it)));
             }
             if checkpoint.outlasting.contains(&donor.id) {
                 checkpoint.outlasting.insert(heir);
@@ -248,6 +300,7 @@ impl Checkpoints {
     pub(crate) fn forget_later_than(&mut self, view: ViewId, time_micros: i64) {
         for later in (self.kept.iter_mut()).filter(|it| it.time_micros > time_micros) {
             Arc::make_mut(later).views.remove(&view);
+            self.misreads.remove(&(Subject::View(view), later.version));
         }
     }
 
@@ -294,7 +347,8 @@ impl ControlState {
         let mut checkpoints = Checkpoints::clone(&self.checkpoints);
         let mut pinned = self.checkpoints_before_jumps();
         pinned.extend(self.checkpoints_for_sinks());
-        checkpoints.prune(&pinned, |view, version| {
+        let is_whole = self.retention.origin_for(None).is_none();
+        checkpoints.prune((&pinned, is_whole), |view, version| {
             (self.layout.views.get(&view)).is_some_and(|it| self.can_use_checkpoint(it, version))
         });
         self.checkpoints = Arc::new(checkpoints);
@@ -324,11 +378,12 @@ impl ControlState {
         if let Some((_, layout)) = ended {
             self.review_clearances(&layout);
         }
+        self.forget_passed_pins();
         self.prune_checkpoints();
     }
 
     /// Applies a decision about checkpoints. A running attempt may refer to the pages of its base,
-    /// so it is cancelled when a checkpoint is discarded or distrusted. The leader then starts
+    /// so it is cancelled when a checkpoint is misread or distrusted. The leader then starts
     /// another.
     pub(crate) fn change_checkpoints(&mut self, change: CheckpointChange) {
         let checkpoints = Arc::make_mut(&mut self.checkpoints);
@@ -347,6 +402,11 @@ impl ControlState {
             CheckpointChange::Discard(subject, version, why) => {
                 self.discard_checkpoint(subject, version, &why)
             }
+            CheckpointChange::Unreadable(subject, version, why) => {
+                self.mark_unreadable(subject, version, &why)
+            }
+            CheckpointChange::Leaving(version, times) => self.note_leaving(version, times),
+            CheckpointChange::AcceptLoss => self.retention.may_lose_archives = true,
             CheckpointChange::Distrust(subject, version) => {
                 if checkpoints.newest_version(subject) == Some(version)
                     && checkpoints
@@ -357,7 +417,12 @@ impl ControlState {
                     self.checkpoint_attempt = None;
                 }
             }
-            CheckpointChange::Verify(version) => checkpoints.verified = version,
+            CheckpointChange::Verify(version) => {
+                checkpoints.verified = version;
+                if !checkpoints.misreads.is_empty() {
+                    self.prune_checkpoints();
+                }
+            }
             CheckpointChange::ArchiveAgain(version) => {
                 self.retention.give_up_archiving(version, &self.rules)
             }
@@ -422,7 +487,7 @@ mod tests {
                 outlasting: BTreeSet::new(),
                 views: views.iter().map(|view| (*view, saved.clone())).collect(),
             }));
-            checkpoints.prune(&BTreeSet::new(), |_, _| true);
+            checkpoints.prune((&BTreeSet::new(), false), |_, _| true);
         }
         checkpoints
     }
@@ -448,7 +513,7 @@ mod tests {
             checkpoints
                 .kept
                 .push(Arc::new(Checkpoint { version, ..newest }));
-            checkpoints.prune(&BTreeSet::new(), |_, _| true);
+            checkpoints.prune((&BTreeSet::new(), false), |_, _| true);
         }
         assert_eq!(versions(&checkpoints, Subject::View(7)), [2, 4, 5]);
     }

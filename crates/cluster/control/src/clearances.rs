@@ -1,19 +1,16 @@
-//! Says which views with recent ranges have been shown to be rebuildable from retained input.
+//! Applies the entries of releases that had no [pins](crate::pins), so that they have the effect that they had.
 //!
-//! A range within its stream's retention may still need trimmed records, if those are dated in the future.
-//! Only the routers can tell, and they say so in each checkpoint. Their answer is about the views and
-//! retentions that they knew.
-//!
-//! **Invariant:** such a view is *cleared* only by a checkpoint that began after the view was deployed,
-//! inherited its rows, and got its present retentions. Until then it holds its input (see `holding.rs`).
+//! Those *cleared* a view with a range if its records were going to leave that within a retention, and then kept
+//! no input for it. Nothing here acts once a leader has logged [`Rules::has_pins`](crate::Rules::has_pins).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{Catalog, Stream, View};
+use skewproof_query::View;
 
-use crate::holding::{held_streams, input_bytes};
+use crate::holding::input_bytes;
+use crate::pins::has_moving_pin;
 use crate::rewind::longest_range_micros;
 use crate::{ControlState, Layout, Subject, Version, ViewId};
 
@@ -39,17 +36,14 @@ struct Overdue {
     until_micros: Option<i64>,
 }
 
-/// Whether it takes the routers' word to tell if `view` can be built again.
-fn needs_clearance(view: &View) -> bool {
-    longest_range_micros(view).is_some() && !held_streams(view).is_empty()
-}
-
 impl ControlState {
+    fn has_clearances(&self) -> bool {
+        self.rules.holds_in_doubt && !self.rules.has_pins
+    }
+
     /// Whether `view` has a range over input that can be trimmed, and no checkpoint has cleared it.
     pub(crate) fn is_uncleared(&self, view: &View) -> bool {
-        self.rules.holds_in_doubt
-            && !self.clearances.cleared.contains(&view.id)
-            && needs_clearance(view)
+        self.has_clearances() && !self.clearances.cleared.contains(&view.id) && has_moving_pin(view)
     }
 
     /// Whether a cleared `view` still needs its checkpoint at `version`, although the origin may have passed
@@ -64,28 +58,11 @@ impl ControlState {
             .logged_streams()
             .filter_map(|it| it.retention_micros)
             .min();
-        self.rules.holds_in_doubt
-            && needs_clearance(view)
+        self.has_clearances()
+            && has_moving_pin(view)
             && (saved.zip(retention)).is_some_and(|(saved, retention)| {
                 self.next_time_micros().saturating_sub(saved.time_micros) < retention
             })
-    }
-
-    /// How soon all logged records must have left the ranges of `view` for it to be cleared, if that is
-    /// sooner than a retention.
-    pub fn must_be_clear_within_micros(&self, view: &View) -> Option<i64> {
-        let overdue = self.clearances.overdue.get(&view.id)?;
-        longest_range_micros(view).filter(|_| overdue.until_micros.is_none())
-    }
-
-    /// Whether a suspended view holds input only for lack of a newer checkpoint.
-    pub fn awaits_clearance(&self) -> bool {
-        self.layout.index().inactive.iter().any(|id| {
-            let (view, overdue) = (&self.layout.views[id], self.clearances.overdue.get(id));
-            (overdue.and_then(|it| it.until_micros)).is_none_or(|it| it <= self.clock_micros)
-                && self.holds_input(view)
-                && !self.needs_its_input(view)
-        })
     }
 
     /// How much of its streams' input was logged while the view with this id held none.
@@ -96,7 +73,8 @@ impl ControlState {
     /// Clears the views that the newest checkpoint allows. It began under the layout `judged`.
     pub(crate) fn review_clearances(&mut self, judged: &Layout) {
         let newest = self.checkpoints.newest(Subject::Partitions);
-        let Some(newest) = newest.filter(|_| self.rules.holds_in_doubt) else {
+        let Some(newest) = newest.filter(|_| self.has_clearances()) else {
+            Arc::make_mut(&mut self.clearances).cleared.clear();
             return;
         };
         let mut overdue = self.clearances.overdue.clone();
@@ -112,7 +90,7 @@ impl ControlState {
             *until > self.clock_micros && !newest.views.contains_key(id)
         });
         let cleared = self.layout.named().map(|it| &it.view).filter(|view| {
-            needs_clearance(view)
+            has_moving_pin(view)
                 && judged.views.contains_key(&view.id)
                 && !overdue.contains_key(&view.id)
                 && !newest.outlasting.contains(&view.id)
@@ -133,19 +111,6 @@ impl ControlState {
         });
     }
 
-    /// Takes their clearances from the readers of each stream that keeps less than it did `before`.
-    pub(crate) fn note_shorter_retentions(&mut self, before: &Catalog) {
-        let kept = |it: &Stream| it.retention_micros.unwrap_or(i64::MAX);
-        let earlier = BTreeMap::from_iter(before.streams().map(|it| (it.id, kept(it))));
-        let shorter = (self.catalog.streams()).filter(|it| earlier.get(&it.id) > Some(&kept(it)));
-        let shorter = BTreeSet::from_iter(shorter.map(|it| it.id));
-        let readers = (self.layout.named())
-            .filter(|it| it.view.logged_streams().any(|it| shorter.contains(&it.id)));
-        for id in Vec::from_iter(readers.map(|it| it.view.id)) {
-            self.note_overdue(id);
-        }
-    }
-
     /// Notes that `heir` has the rows of `donor`, which may be older than a retention.
     pub(crate) fn note_inherited_rows(&mut self, heir: ViewId, donor: ViewId) {
         if (self.layout.views.get(&donor)).is_some_and(|it| self.needs_its_input(it)) {
@@ -155,8 +120,8 @@ impl ControlState {
         }
     }
 
-    fn note_overdue(&mut self, id: ViewId) -> Option<()> {
-        let deployment = (self.layout.views.get(&id)).filter(|_| self.rules.holds_in_doubt)?;
+    pub(crate) fn note_overdue(&mut self, id: ViewId) -> Option<()> {
+        let deployment = (self.layout.views.get(&id)).filter(|_| self.has_clearances())?;
         longest_range_micros(&deployment.view)?;
         let overdue = Overdue {
             after: self.head(),

@@ -1,8 +1,7 @@
 //! What is kept for a view that is suspended, so that a suspension cannot lose it.
 //!
-//! A view needs nothing once it has been shown that it could be built again from what its streams retain
-//! (see `clearances.rs`). Any other *holds* its
-//! checkpoints, and its streams' records since then. Those stay in the log, or are archived if the log
+//! A view needs nothing if its streams keep all their records. Any other *holds* its checkpoints, and its streams'
+//! records since then, but for those that have left its range (see `pins.rs`). They stay in the log, or are archived if the log
 //! is mostly other streams' (see `retention.rs`). A view that has no checkpoint yet holds all that it
 //! was first built from. A running view holds in the same way while a jump of the clocks is in doubt
 //! (see `rewind.rs`).
@@ -12,11 +11,13 @@
 //! starts it afresh.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_query::{History, Input, View};
+use skewproof_query::{Catalog, History, Input, Stream, View};
 
 use crate::lifecycle::Event;
+use crate::pins::has_moving_pin;
 use crate::retention::Needs;
 use crate::{
     Checkpoint, ControlState, Cut, Deployment, Lifecycle, Retention, Subject, Version, ViewId,
@@ -62,7 +63,11 @@ impl ControlState {
     /// and sharing all ask this.
     pub(crate) fn holds_input(&self, view: &Deployment) -> bool {
         let has_rows = !view.has_let_go && view.lifecycle.failure().is_none();
-        self.needs_its_input(view) || (has_rows && self.is_uncleared(&view.view))
+        let is_pinned = match self.rules.has_pins {
+            true => has_moving_pin(&view.view),
+            false => self.is_uncleared(&view.view),
+        };
+        self.needs_its_input(view) || (has_rows && is_pinned)
     }
 
     /// Whether `view` is known to be lost without those. Only then can it have input refused.
@@ -125,15 +130,17 @@ impl ControlState {
             .inactive
             .iter()
             .map(|id| &self.layout.views[id]))
-        .filter(|it| self.holds_input(it))
-        .map(|it| it.view.id);
-        let saved = |id| self.checkpoints.covers([id].into_iter()).unwrap_or(0);
+        .filter(|it| self.holds_input(it));
+        let pin = |view: &Deployment| {
+            let saved = self.checkpoints.covers([view.view.id].into_iter());
+            saved.max(self.left_through(view)).unwrap_or(0)
+        };
         let replaying = (self.time.gaps.keys())
             .filter(|id| self.must_replay(**id) && !crate::is_kept(**id))
             .filter_map(|id| self.layout.views.get(id))
             .filter(|it| it.lifecycle.is_active() || self.holds_input(it));
         // What is held for the clocks' sake reaches further back, so it comes last.
-        (holding.map(|id| (id, saved(id))))
+        (holding.map(|it| (it.view.id, pin(it))))
             .chain(self.holders_for_jumps())
             .chain(replaying.map(|it| (it.view.id, 0)))
             .collect()
@@ -148,7 +155,7 @@ impl ControlState {
             _ if view.lifecycle.is_active() || self.is_kept_for_jumps(view) => true,
             _ => {
                 Some(version) >= self.retention.origin_version()
-                    || self.holds_input(view)
+                    || (self.holds_input(view) && self.left_through(view) <= Some(version))
                     || self.is_within_retention(&view.view, version)
             }
         }
@@ -164,8 +171,24 @@ impl ControlState {
         let own = self.checkpoints.newest(Subject::View(view.view.id));
         let saved = own.map(|own| input_bytes(&view.view, own));
         let started = view.start.map(|start| start.input_bytes);
-        let saved = saved.or(started.max(self.released_bytes(view.view.id)));
+        let passed = (self.bytes_before_pin(view.view.id)).max(self.released_bytes(view.view.id));
+        let saved = saved.or(started.max(passed));
         saved.map_or(0, |it| input_bytes(&view.view, newest).saturating_sub(it))
+    }
+
+    /// Forgets what was known about the readers of each stream that keeps less than it did `before`.
+    pub(crate) fn note_shorter_retentions(&mut self, before: &Catalog) {
+        let kept = |it: &Stream| it.retention_micros.unwrap_or(i64::MAX);
+        let earlier = BTreeMap::from_iter(before.streams().map(|it| (it.id, kept(it))));
+        let shorter = (self.catalog.streams()).filter(|it| earlier.get(&it.id) > Some(&kept(it)));
+        let shorter = BTreeSet::from_iter(shorter.map(|it| it.id));
+        let readers = (self.layout.named())
+            .filter(|it| it.view.logged_streams().any(|it| shorter.contains(&it.id)));
+        let readers = Vec::from_iter(readers.map(|it| it.view.id));
+        self.reset_pins(&readers);
+        for id in readers {
+            self.note_overdue(id);
+        }
     }
 
     /// Why `stream` is refused, if some view holds too much of it.
@@ -287,7 +310,7 @@ impl ControlState {
     pub(crate) fn advance_origin(&mut self, cut: &Cut) {
         // If the store turns out to be lost, the log is the only other copy.
         let may_be_only_copy = self.rules.holds_in_doubt && self.checkpoints.is_store_unchecked;
-        if may_be_only_copy || self.do_sinks_hold_input() {
+        if may_be_only_copy || self.do_sinks_hold_input() || self.has_suspended_table() {
             return;
         }
         let (before, holders) = (self.retention.clone(), self.holders());
@@ -298,7 +321,11 @@ impl ControlState {
         };
         self.retention
             .advance(&self.catalog, needs, cut, self.clock_micros, &self.rules);
-        if self.retention.origin_version() != before.origin_version() {
+        // A step keeps the version, but may give up records too.
+        let point = |it: &Retention| it.origin.as_ref().map(Arc::as_ptr);
+        if self.retention.origin_version() != before.origin_version()
+            || (self.rules.has_pins && point(&self.retention) != point(&before))
+        {
             self.prune_checkpoints();
         }
         self.review_starts(&before, &holders);

@@ -31,6 +31,7 @@ struct World {
     gone_through: Version,
     /// What the routers have reported for the running attempt.
     attempt: Checkpoint,
+    leaving: BTreeMap<ViewId, i64>,
 }
 
 impl World {
@@ -165,13 +166,16 @@ impl World {
         let (state, now) = (&self.state, self.state.clock_micros);
         let is_outlasting = |view: &&Arc<View>| {
             let retention = view.logged_streams().find_map(|it| it.retention_micros);
-            let within = state.must_be_clear_within_micros(view).unwrap_or(i64::MAX);
             let stays = |it: i64| {
                 (self.records.iter())
-                    .any(|(_, date)| date + self.range(view.id) > now + MAY_WAIT + it.min(within))
+                    .any(|(_, date)| date + self.range(view.id) > now + MAY_WAIT + it)
             };
             !view.could_hold_input() && retention.is_some_and(stays)
         };
+        let latest = self.records.iter().map(|(_, date)| *date).max();
+        let leave_at = |id| latest.map_or(now, |it| now.max(it + self.range(id)));
+        let moving = state.views_with_moving_pins();
+        let leaving = moving.map(|it| (it.id, leave_at(it.id))).collect();
         let views = state.layout.named().map(|it| &it.view);
         let count = self.records.len() as u64;
         self.attempt = Checkpoint {
@@ -193,6 +197,7 @@ impl World {
             .layout
             .named()
             .filter(|it| it.lifecycle.is_active() && it.view.id < SHARED_IDS);
+        self.leaving = leaving;
         self.attempt.views = built.map(|it| (it.view.id, saved.clone())).collect();
         self.state.checkpoint_attempt = state.cuts.back().cloned().zip(Some(state.layout.clone()));
     }
@@ -211,6 +216,8 @@ impl World {
             unchanged: Default::default(),
             failures: BTreeMap::new(),
         });
+        let leaving = std::mem::take(&mut self.leaving);
+        state.change_checkpoints(CheckpointChange::Leaving(version, leaving));
         state.change_checkpoints(CheckpointChange::Verify(version));
     }
 
@@ -236,7 +243,7 @@ impl World {
         self.lacks(
             saved.unwrap_or(0),
             self.range(provider),
-            self.state.clock_micros + MAY_WAIT,
+            self.state.clock_micros,
         )
     }
 
@@ -309,6 +316,47 @@ fn the_same_draws_lose_views_under_the_rules_of_earlier_logs() {
 }
 
 #[test]
+fn the_same_draws_lose_views_under_forecasts() {
+    let (has_pins, current) = (false, Rules::current());
+    assert!(
+        !losses(Rules {
+            has_pins,
+            ..current
+        })
+        .0
+        .is_empty()
+    );
+}
+
+#[test]
+fn a_view_that_was_never_saved_holds_a_record_from_the_future_until_it_has_left() {
+    let mut world = World::new("WITH (retention = '40 seconds')");
+    world.send(75);
+    world.checkpoints(30);
+    let view = world.create(1, None);
+    world.suspend(view);
+    for _ in 0..60 {
+        world.checkpoints(1);
+        assert!(!world.is_lost(view));
+    }
+    assert!(world.gone_through >= world.records[0].0);
+}
+
+#[test]
+fn a_producer_with_a_fast_clock_delays_trimming_only_by_its_lead() {
+    let mut world = World::new("WITH (retention = '16 seconds')");
+    let view = world.create(16, None);
+    world.checkpoints(3);
+    world.suspend(view);
+    for _ in 0..200 {
+        world.send(4);
+        world.checkpoints(1);
+        assert!(!world.is_lost(view));
+    }
+    assert!(world.gone_through + 30 > world.state.head());
+}
+
+#[test]
 fn a_first_retention_takes_nothing_that_a_suspended_view_needs() {
     let mut world = World::new("");
     let view = world.create(0, None);
@@ -331,13 +379,13 @@ fn a_suspended_view_that_needs_nothing_old_holds_for_one_range_after_a_shorter_r
     world.checkpoints(40);
     world.run("ALTER STREAM s SET (retention = '30 seconds')");
     (0..3).for_each(|_| world.tick());
-    assert!(world.state.awaits_clearance());
+    assert!(world.state.awaits_pin_report());
     world.checkpoints(6);
-    assert!(!world.state.awaits_clearance() && world.gone_through > 0);
+    assert!(!world.state.awaits_pin_report() && world.gone_through > 0);
 }
 
 #[test]
-fn a_cleared_view_keeps_its_checkpoint_until_its_trimmed_records_have_left() {
+fn a_suspended_view_keeps_its_checkpoint_until_its_trimmed_records_have_left() {
     let mut world = World::new("WITH (retention = '40 seconds')");
     let view = world.create(0, None);
     world.send(88);

@@ -72,6 +72,8 @@ pub enum LagChange {
     LetGo(String),
     /// The same for any view that has no checkpoint, and has turned out to need records that are gone.
     Unbuildable(String),
+    /// Any view is suspended, because its checkpoints are its only copy and could not be read.
+    Unreadable(String),
 }
 
 /// A view's state, as users see it.
@@ -278,6 +280,7 @@ impl ControlState {
             LagChange::LetGo(why) if self.may_let_go(view) => return self.let_go(view, &why),
             LagChange::OverLimit { .. } | LagChange::LetGo(_) | LagChange::Resync => return,
             LagChange::Unbuildable(why) => return self.let_go(view, &why),
+            LagChange::Unreadable(why) => return self.await_readable(view, why),
             LagChange::Unshare => return self.unshare(view),
             LagChange::Narrow { catalog_epoch, .. } if catalog_epoch != self.catalog_epoch => {
                 return;

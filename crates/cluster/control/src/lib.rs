@@ -47,6 +47,7 @@ mod node;
 mod owners;
 mod past_leaders;
 mod pieces;
+mod pins;
 mod premises;
 mod replacing;
 mod replicas;
@@ -65,6 +66,7 @@ mod time;
 pub mod timing;
 mod trail;
 mod turns;
+mod unreadable;
 mod widening;
 
 pub use audit::Audit;

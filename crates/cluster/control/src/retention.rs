@@ -70,6 +70,9 @@ pub struct Retention {
     /// The streams up to this id may have had records in an archive that is beyond repair.
     #[serde(default)]
     pub damaged_through: u64,
+    /// Whether the next move may leave behind what cannot be read, because an operator has accepted its loss.
+    #[serde(default)]
+    pub may_lose_archives: bool,
 }
 
 /// The positions and partition states of a checkpoint, kept as a possible start of the log.
@@ -415,6 +418,7 @@ impl Retention {
             self.step_bytes = (next.step_bytes.map(|bytes| bytes.saturating_mul(2)))
                 .filter(|_| self.trim_points.iter().any(is_unreached));
             (self.origin, self.archiving) = (Some(next.point.clone()), None);
+            self.may_lose_archives = false;
         } else if next.awaited.is_none() {
             Arc::make_mut(self.archiving.as_mut()?).awaited =
                 Some(needs.layout.views.keys().copied().collect());

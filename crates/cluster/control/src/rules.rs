@@ -16,6 +16,8 @@ pub struct Rules {
     /// Whether a view keeps its input and cells while it is in doubt that it could be built again. Format 26
     /// began without this, and its entries must still have the effect that they had.
     pub holds_in_doubt: bool,
+    /// Whether a suspended view holds its records until they have left its range. Format 26 went by a forecast.
+    pub has_pins: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -57,6 +59,7 @@ impl Rules {
     pub fn current() -> Self {
         Self {
             holds_in_doubt: true,
+            has_pins: true,
             recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
@@ -68,6 +71,7 @@ impl Default for Rules {
     fn default() -> Self {
         Self {
             holds_in_doubt: false,
+            has_pins: false,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,

@@ -114,7 +114,10 @@ pub struct ControlState {
     pub checkpoints: Arc<Checkpoints>,
     /// How much of the input may be trimmed.
     pub retention: Retention,
-    /// Which views are known to need none of that.
+    /// How far suspended views with ranges are known to need none of that.
+    #[serde(default)]
+    pub(crate) pins: Arc<crate::pins::Pins>,
+    /// The same under the rules of format 26.
     #[serde(default)]
     pub(crate) clearances: Arc<crate::clearances::Clearances>,
     /// What routers can start from without the checkpoint store.

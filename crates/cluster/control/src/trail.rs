@@ -91,7 +91,9 @@ impl ControlState {
 
     /// The checkpoint from which `view` is retraced, to begin at `version`.
     pub fn checkpoint_before(&self, view: ViewId, version: Version) -> Option<&Arc<Checkpoint>> {
-        (self.checkpoints.of(Subject::View(view))).rfind(|it| it.version <= version)
+        let is_before = |it: &&Arc<Checkpoint>| it.version <= version;
+        (self.checkpoints.to_restore(view).rfind(is_before))
+            .or_else(|| self.checkpoints.of(Subject::View(view)).rfind(is_before))
     }
 
     /// Whether the checkpoints of `view` may lack records, because the versions' time has fallen.

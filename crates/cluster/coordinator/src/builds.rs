@@ -35,6 +35,9 @@ const REPLAYED_BYTES_A_SECOND: u64 = 100 << 20;
 /// Ends the reason for a migration in which some cell sheds rows.
 const IN_PLACE: &str = " (in place)";
 
+const UNREADABLE: &str = "none of its checkpoints could be read, and its input has been trimmed. \
+    They are kept and tried again. If they are gone for good, restore a backup or drop it";
+
 /// The changes that end `build` if it is over, or that replace the nodes which it has lost.
 pub fn conclude(
     state: &ControlState,
@@ -86,8 +89,8 @@ pub fn conclude(
                 checkpoint,
                 why,
             }) => {
-                let discard = CheckpointChange::Discard(*subject, *checkpoint, why.clone());
-                return vec![Change::Checkpoints(discard), abort(why)];
+                let mark = CheckpointChange::Unreadable(*subject, *checkpoint, why.clone());
+                return vec![Change::Checkpoints(mark), abort(why)];
             }
             Some(Outcome::AwaitingStore) if is_moving => {
                 return vec![abort("the checkpoint store does not answer")];
@@ -189,7 +192,9 @@ fn when_impossible(state: &ControlState, deployment: &Deployment, why: String) -
     let view = deployment.view.id;
     let is_saved = state.checkpoints.newest(Subject::View(view)).is_some();
     let is_retried = deployment.retried_after.is_some();
-    if is_saved && deployment.is_never_suspended() {
+    if is_saved && state.checkpoints.to_restore(view).next().is_none() {
+        Change::Lag(view, LagChange::Unreadable(UNREADABLE.into()))
+    } else if is_saved && deployment.is_never_suspended() {
         Change::AbortBuild { view, why }
     } else if !(is_saved || is_retried || has_reader_to_spare(state, deployment)) {
         Change::LoseView { view, why }
@@ -562,7 +567,7 @@ fn from_views(state: &ControlState, view: ViewId) -> Option<Vec<HistorySource>> 
     Some(routers.into_iter().map(source).collect())
 }
 
-/// The sources for `view`'s logged records up to the newest version: its newest checkpoint, if it has one,
+/// The sources for `view`'s logged records up to the newest version: the newest checkpoint that may be readable,
 /// and a replay of the input since then.
 fn from_checkpoint_and_log(
     state: &ControlState,
@@ -579,7 +584,7 @@ fn from_checkpoint_and_log(
     let (cut, definition) = (state.cuts.back()?, &state.layout.views.get(&view)?.view);
     let is_unreadable =
         state.checkpoints.doubts.get(&Subject::View(view)) == Some(&Doubt::Unreadable);
-    let checkpoint = (state.checkpoints.newest(Subject::View(view)))
+    let checkpoint = (state.checkpoints.to_restore(view).next_back())
         .filter(|_| !state.must_replay(view))
         .filter(|_| !(is_unreadable && state.can_replay(definition)));
     let skips_trimmed = state.skips_trimmed(state.layout.views.get(&view)?);

@@ -99,8 +99,12 @@ impl CheckpointSchedule {
             liveness,
             running_for >= timing::CHECKPOINT_TIMEOUT,
         ));
-        if let [CheckpointChange::Fail(_)] = changes[..] {
-            self.failed_at = Some(liveness.now);
+        match &changes[..] {
+            [CheckpointChange::Fail(_)] => self.failed_at = Some(liveness.now),
+            [CheckpointChange::Complete { checkpoint, .. }] => {
+                changes.extend(leaving(checkpoint, liveness));
+            }
+            _ => {}
         }
         changes.extend(self.review_archiving(state, liveness));
         let not_archived = self.not_archived.as_ref().map(|(why, _)| why.clone());
@@ -156,10 +160,10 @@ impl CheckpointSchedule {
 
 /// Whether `change` may leave the workers with the only copy of some view.
 pub fn is_bad_news(change: &CheckpointChange) -> bool {
-    use CheckpointChange::{ArchiveDamaged, Discard, Distrust, Fail, StoreUnchecked};
+    use CheckpointChange::{ArchiveDamaged, Distrust, Fail, StoreUnchecked, Unreadable};
     matches!(
         change,
-        Fail(_) | Discard(..) | Distrust(..) | ArchiveDamaged | StoreUnchecked(true)
+        Fail(_) | Unreadable(..) | Distrust(..) | ArchiveDamaged | StoreUnchecked(true)
     )
 }
 
@@ -199,7 +203,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
                 && bases.values().all(|base| *base == Some(newest.version))
                 && (newest.views.keys()).all(|view| layout.needs_checkpoints(*view))
                 && checkpoints.failures.is_empty()
-                && !state.awaits_clearance()
+                && !state.awaits_pin_report()
         });
     // Input is trimmed only up to the older checkpoint, so the last records need one more.
     let is_trimmed = (state.catalog.streams()).any(|it| it.retention_micros.is_some());
@@ -304,6 +308,18 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
         checkpoint,
         failures,
     })
+}
+
+/// When the records of `checkpoint` leave the ranges of the views that every partition has reported on.
+fn leaving(checkpoint: &Checkpoint, liveness: &Liveness) -> Option<CheckpointChange> {
+    let mut times = BTreeMap::<ViewId, Vec<i64>>::new();
+    for saved in reports_at(checkpoint.version, liveness).values() {
+        (saved.leaving.iter()).for_each(|(view, at)| times.entry(*view).or_default().push(*at));
+    }
+    times.retain(|_, times| times.len() == checkpoint.partitions.len());
+    let latest = (times.into_iter()).filter_map(|(view, it)| Some((view, it.into_iter().max()?)));
+    let latest = BTreeMap::from_iter(latest);
+    (!latest.is_empty()).then_some(CheckpointChange::Leaving(checkpoint.version, latest))
 }
 
 /// Collects the outcomes of some parts. The result is `None` while one is still awaited and none has failed.

@@ -23,14 +23,17 @@
 //!
 //! A slow writer can only add garbage, which is found when the store is next listed (see
 //! `inventory.rs`). If any manifest cannot be read, the set of needed blobs is unknown, and the pass deletes
-//! nothing. What a cluster on another copy of the log needs is spared too (see `reservations.rs`).
+//! nothing. Once its checkpoint is known to be misread (`unreadable.rs` in `control`), that is read no more, and every blob up to
+//! its version is spared instead. So are those up to an archive's index that cannot be read. What a cluster on another copy of the log needs is spared too (see `reservations.rs`).
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use futures::{StreamExt, stream};
 use skewproof_checkpoint::{Error, Listing, Store, Unavailable};
-use skewproof_control::{Blob, CheckpointChange, ControlState, Extent, Subject, Version, timing};
+use skewproof_control::{
+    Blob, CheckpointChange, ControlState, Extent, Subject, Version, ViewCheckpoint, timing,
+};
 use skewproof_follower::Archive;
 use skewproof_log::Log;
 use skewproof_transfer::{Blobs, Manifest};
@@ -70,8 +73,8 @@ pub struct Janitor {
     inventory: Inventory,
     /// The blobs that each kept manifest refers to.
     manifests: BTreeMap<Extent, BTreeSet<Blob>>,
-    /// The segments of each archive that is in use, or is about to be.
-    archives: BTreeMap<Blob, Vec<Blob>>,
+    /// The segments of each archive that is in use, or is about to be, unless its index reads wrongly.
+    archives: BTreeMap<Blob, Option<Vec<Blob>>>,
     /// The blobs that the current cycle of scrubbing has not yet read.
     to_scrub: VecDeque<Blob>,
     next_scrub: Instant,
@@ -141,7 +144,7 @@ impl Janitor {
         self.inventory
             .look_up(&store, marker::evidence(state))
             .await?;
-        let marked = renew_marker(&store, state, &self.inventory.listing).await;
+        let marked = renew_marker(&store, state, &self.inventory.listing, found).await;
         self.inventory.marked = marked;
         let mut faults = self.read_manifests(&store, state).await;
         faults.extend(self.read_archives(&store, state).await);
@@ -216,7 +219,12 @@ impl Janitor {
         let archiving = (state.retention.archiving.as_ref()).filter(|it| it.written.is_none());
         let archiving = archiving.map(|task| task.version);
         let reserved_from = archiving.map_or(horizon, |version| horizon.min(version));
-        let needed = BTreeSet::from_iter(uses.keys().map(Blob::name));
+        let unread = self.archives.iter().filter(|(_, it)| it.is_none());
+        let unknown_through = (unread.map(|(index, _)| index.version))
+            .chain(state.checkpoints.misread_through())
+            .max();
+        let unknown = (self.inventory.listing.blobs()).filter(|it| Some(it.0) <= unknown_through);
+        let needed = BTreeSet::from_iter(uses.keys().map(Blob::name).chain(unknown));
         let (inventory, reservations) = (&mut self.inventory, &mut self.reservations);
         let exchange = reservations.exchange(
             (store, inventory),
@@ -257,16 +265,15 @@ impl Janitor {
         faults
     }
 
-    /// The same for the indexes of archives. One that is beyond repair needs nothing, but it is read
-    /// again in each pass, since the store may then be another.
+    /// The same for the indexes of archives. One that reads wrongly is read again in each pass.
     async fn read_archives(&mut self, store: &Store, state: &ControlState) -> Vec<(Blob, Error)> {
         let mut wanted = BTreeSet::from_iter(state.needed_archives().copied());
-        (self.archives).retain(|blob, segments| !segments.is_empty() && wanted.remove(blob));
+        (self.archives).retain(|blob, segments| segments.is_some() && wanted.remove(blob));
         let mut faults = Vec::new();
         for blob in wanted {
             match store.get::<Archive>(blob).await {
-                Ok(archive) => drop(self.archives.insert(blob, archive.blobs().collect())),
-                Err(Error::Damaged(_)) => drop(self.archives.insert(blob, Vec::new())),
+                Ok(archive) => drop(self.archives.insert(blob, Some(archive.blobs().collect()))),
+                Err(Error::Damaged(_)) => drop(self.archives.insert(blob, None)),
                 Err(error) => faults.push((blob, error)),
             }
         }
@@ -274,29 +281,32 @@ impl Janitor {
     }
 
     fn uses(&self, state: &ControlState) -> Uses {
-        let archived = self.archives.keys().chain(self.archives.values().flatten());
+        let segments = self.archives.values().flatten().flatten();
+        let archived = self.archives.keys().chain(segments);
         let mut uses = Uses::from_iter(archived.map(|blob| (*blob, Vec::new())));
         let mut note = |blob: &Blob, subject, version| {
             uses.entry(*blob).or_default().push((subject, version));
         };
-        let checkpoints = Vec::from_iter(state.needed_checkpoints());
+        let checkpoints = (state.needed_checkpoints())
+            .filter(|it| {
+                !state
+                    .checkpoints
+                    .is_misread(Subject::Partitions, it.version)
+            })
+            .map(|it| (it.version, &it.partitions));
         let trim_points = state
             .needed_trim_points()
             .map(|it| (it.version, &it.partitions));
-        for (version, partitions) in
-            trim_points.chain(checkpoints.iter().map(|it| (it.version, &it.partitions)))
-        {
+        for (version, partitions) in trim_points.chain(checkpoints) {
             partitions
                 .iter()
                 .for_each(|blob| note(blob, Subject::Partitions, version));
         }
-        for checkpoint in checkpoints {
-            for (view, saved) in &checkpoint.views {
-                let pages = (saved.manifests.iter()).filter_map(|it| self.manifests.get(it));
-                let own = saved.manifests.iter().map(|it| &it.blob);
-                for blob in BTreeSet::from_iter(pages.flatten().chain(own)) {
-                    note(blob, Subject::View(*view), checkpoint.version);
-                }
+        for (subject, version, saved) in readable_views(state) {
+            let pages = (saved.manifests.iter()).filter_map(|it| self.manifests.get(it));
+            let own = saved.manifests.iter().map(|it| &it.blob);
+            for blob in BTreeSet::from_iter(pages.flatten().chain(own)) {
+                note(blob, subject, version);
             }
         }
         uses
@@ -349,14 +359,35 @@ async fn check_archives(
     Ok(CheckpointChange::Archived(version, indexes))
 }
 
-fn needed_manifests(state: &ControlState) -> BTreeSet<Extent> {
-    let views = state.needed_checkpoints().flat_map(|it| it.views.values());
-    views.flat_map(|view| &view.manifests).copied().collect()
+/// Each view's part of each needed checkpoint, unless that is known to be unreadable.
+fn readable_views(
+    state: &ControlState,
+) -> impl Iterator<Item = (Subject, Version, &ViewCheckpoint)> {
+    let parts = state.needed_checkpoints().flat_map(|it| {
+        (it.views.iter()).map(|(view, saved)| (Subject::View(*view), it.version, &**saved))
+    });
+    parts.filter(|(subject, version, _)| !state.checkpoints.is_misread(*subject, *version))
 }
 
-/// Brings the store's marker up to date if it may be, and returns the version that it then has.
-async fn renew_marker(store: &Store, state: &ControlState, listing: &Listing) -> Option<Version> {
+fn needed_manifests(state: &ControlState) -> BTreeSet<Extent> {
+    let manifests = readable_views(state).flat_map(|(.., saved)| &saved.manifests);
+    manifests.copied().collect()
+}
+
+/// Brings the store's marker up to date if it may be, and returns the version that it then has. If an
+/// operator has accepted a loss in it, that is logged first.
+async fn renew_marker(
+    store: &Store,
+    state: &ControlState,
+    listing: &Listing,
+    found: &mut Findings,
+) -> Option<Version> {
     let marked = store.marked().await.ok()??;
+    let retention = &state.retention;
+    if marked == Version::MAX && retention.origin.is_some() && !retention.may_lose_archives {
+        found.changes.push(CheckpointChange::AcceptLoss);
+        return Some(marked);
+    }
     // A store that is full must still be cleared, so a failure does not end the pass.
     match marker::next_version(state, listing, marked) {
         Some(next) if store.mark(next).await.is_ok() => Some(next),
@@ -398,10 +429,11 @@ fn judge(
             }
             is_newest_whole &= !is_newest;
             let change = match fault {
-                // The origin cannot be discarded, and only a new view would miss it.
+                // Nothing can take the origin's place, and only a new view would miss it.
                 Error::Damaged(_) if state.is_only_origin(subject, version) => None,
+                Error::Damaged(_) if checkpoints.is_misread(subject, version) => None,
                 Error::Damaged(why) => {
-                    Some(CheckpointChange::Discard(subject, version, why.clone()))
+                    Some(CheckpointChange::Unreadable(subject, version, why.clone()))
                 }
                 Error::Unavailable(why) => {
                     found.trouble = Some(why.to_string());

@@ -1,7 +1,7 @@
 //! Decides when the store's marker may be brought up to date.
 //!
-//! A node gives a blob up for lost only if the marker is as recent as the blob, and what has been
-//! given up is deleted. So the marker stays behind in a store that has missed all the checkpoints of
+//! A node gives a blob up for lost only if the marker is as recent as the blob, and views are then
+//! suspended or built from older checkpoints. So the marker stays behind in a store that has missed all the checkpoints of
 //! some view, as an old snapshot has. Recoveries then wait for the right store, or replay the log.
 //! A store that has missed only the newest is accepted, because the one before it can take its place.
 
@@ -37,7 +37,7 @@ pub fn evidence(state: &ControlState) -> Vec<Blob> {
 
 /// The version to give a marker that has `marked`, if that should change.
 pub fn next_version(state: &ControlState, listing: &Listing, marked: Version) -> Option<Version> {
-    // A node may still be reading a checkpoint that has been discarded, so a marker goes back only
+    // A node may still be reading a checkpoint that has been replaced, so a marker goes back only
     // from a version that this log has never had.
     if marked > state.head() {
         return Some(state.head());

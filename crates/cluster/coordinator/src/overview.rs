@@ -101,7 +101,8 @@ fn checkpoints(state: &ControlState) -> Vec<CheckpointStatus> {
         .filter(|(id, _)| state.layout.needs_checkpoints(**id) && state.is_current(**id))
         .map(|(id, it)| (Subject::View(*id), Some(it.view.name.clone())));
     let describe = |(subject, view)| {
-        let newest = state.checkpoints.newest(subject);
+        let saved = &state.checkpoints;
+        let newest = (saved.of(subject)).rfind(|it| !saved.is_misread(subject, it.version));
         let bytes = newest.map(|checkpoint| match subject {
             Subject::Partitions => {
                 (checkpoint.partitions.iter().map(Blob::bytes)).fold(0, u64::saturating_add)

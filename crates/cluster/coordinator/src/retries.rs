@@ -94,8 +94,12 @@ impl Retries {
             }
             Some((due, _)) => due,
             None => {
-                attempts.pause =
-                    (2 * attempts.pause).clamp(timing::FIRST_RETRY_PAUSE, timing::MAX_RETRY_PAUSE);
+                // Such a view is suspended only while its checkpoints cannot be read, which is cheap to try.
+                let longest = match view.is_never_suspended() {
+                    true => timing::FIRST_RETRY_PAUSE,
+                    false => timing::MAX_RETRY_PAUSE,
+                };
+                attempts.pause = (2 * attempts.pause).clamp(timing::FIRST_RETRY_PAUSE, longest);
                 now + attempts.pause
             }
         };

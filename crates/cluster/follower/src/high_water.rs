@@ -14,6 +14,9 @@ use arrow::datatypes::{
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Input, Row, Value, View};
 
+/// A record that stays in a range for this much longer than its retention is taken never to leave.
+const FAR_MICROS: i64 = 86_400_000_000;
+
 /// For each stream with records in the prefix, the greatest value of each column that could be a
 /// time. Columns are numbered by slot.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -72,18 +75,39 @@ impl HighWaterMarks {
         Some(&input.stream.name)
     }
 
-    /// Whether records in the prefix may still be in `view`'s range a whole retention after `time_micros`,
-    /// or `within_micros` after it if that is sooner.
-    pub fn outlast_retention_in(&self, view: &View, time_micros: i64, within_micros: i64) -> bool {
-        view.inputs().any(|input| {
-            let known = self
-                .0
-                .get(&input.stream.id)
-                .zip(input.stream.retention_micros);
-            known.is_some_and(|(greatest, retention)| {
-                let then = time_micros.saturating_add(retention.min(within_micros));
-                !have_left(view, input, greatest, then)
-            })
+    /// Whether records in the prefix may still be in `view`'s range a whole retention after `time_micros`.
+    pub fn outlast_retention_in(&self, view: &View, time_micros: i64) -> bool {
+        self.expiring(view).any(|(input, greatest, retention)| {
+            !have_left(view, input, greatest, time_micros.saturating_add(retention))
+        })
+    }
+
+    /// The first time, from `time_micros` on, at which `view` needs no record in the prefix that can be trimmed.
+    /// It is `i64::MAX` if there is none.
+    pub fn leave_at(&self, view: &View, time_micros: i64) -> i64 {
+        let have_all_left = |time| {
+            (self.expiring(view)).all(|(input, greatest, _)| have_left(view, input, greatest, time))
+        };
+        let longest = self.expiring(view).map(|(.., retention)| retention).max();
+        let last = time_micros.saturating_add(longest.unwrap_or(0).saturating_add(FAR_MICROS));
+        if !have_all_left(last) {
+            return i64::MAX;
+        }
+        let mut between = time_micros..last;
+        while !between.is_empty() {
+            match between.start.midpoint(between.end - 1) {
+                time if have_all_left(time) => between.end = time,
+                time => between.start = time + 1,
+            }
+        }
+        between.end
+    }
+
+    /// The inputs of `view` that have a retention and records in the prefix, with their marks and that retention.
+    fn expiring<'a>(&'a self, view: &'a View) -> impl Iterator<Item = (Input<'a>, &'a Row, i64)> {
+        view.inputs().filter_map(|input| {
+            let stream = input.stream;
+            Some((input, self.0.get(&stream.id)?, stream.retention_micros?))
         })
     }
 }

@@ -56,7 +56,7 @@ impl Archiver {
             match self.blobs.read::<Archive>(blob).await {
                 Ok(read) => (archive, old) = (read.clone(), Some((read, blob))),
                 Err(why) => {
-                    tracing::error!("the archive of input partition {index} is lost: {why}");
+                    self.do_without("archive", &why)?;
                     let known = match &start {
                         Ok(start) => start,
                         Err(_) => &self.blobs.read(self.task.point.partitions[index]).await?,
@@ -89,7 +89,7 @@ impl Archiver {
             Ok(start) => Some(start),
             // Repeats cannot be told from new records without it, so no view could read those that follow it.
             Err(why) => {
-                tracing::error!("the start of input partition {index} is lost: {why}");
+                self.do_without("start", &why)?;
                 (self.task.streams.iter()).for_each(|id| archive.lose(*id, point.time_micros));
                 self.later_start().await
             }
@@ -115,6 +115,18 @@ impl Archiver {
             saved.records = seen.streams().map(|id| (id, seen.records(id))).collect();
         }
         Ok(saved)
+    }
+
+    /// Fails unless an operator has accepted a loss, since the store may only be misreading.
+    fn do_without(&self, what: &str, why: &str) -> Result<(), String> {
+        let what = format!("the {what} of input partition {}", self.partition);
+        if !self.state.retention.may_lose_archives {
+            return Err(format!(
+                "{what} cannot be read: {why}. No input is trimmed until it can, or you accept the loss"
+            ));
+        }
+        tracing::error!("{what} is lost: {why}");
+        Ok(())
     }
 
     /// The oldest state between the two origins that can be read. A suspended view may have been saved there,

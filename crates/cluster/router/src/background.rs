@@ -199,6 +199,7 @@ impl Background {
             let records = seen.streams().map(|id| (id, seen.records(id))).collect();
             let input_bytes = Vec::from_iter(state.input_bytes.clone());
             let outlasting = origin::outlasting_views(&state, &control);
+            let leaving = origin::leaving_times(&state, &control);
             let outcome = blobs.write(version, state).await;
             let saved = Saved {
                 version,
@@ -207,6 +208,7 @@ impl Background {
                 records,
                 input_bytes,
                 outlasting,
+                leaving,
                 end: None,
                 is_attachable: false,
             };

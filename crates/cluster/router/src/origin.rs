@@ -91,7 +91,7 @@ pub async fn open(
 
 /// The views whose ranges lie within their retentions, and that will need records of `partition` after those
 /// have been trimmed all the same. That takes more records from the future than can be kept.
-/// Also the views that have a gap, if a record in it may be from the future.
+/// Also the views that have a gap, if a record in it may be from the future. This forecast only makes views hold more.
 pub fn outlasting_views(partition: &PartitionState, state: &ControlState) -> Vec<ViewId> {
     let soon = (state.time_micros()).saturating_add(timing::REBUILD_MAY_WAIT.as_micros() as i64);
     let marks = partition.marks_of_gone(&Archive::default());
@@ -101,11 +101,16 @@ pub fn outlasting_views(partition: &PartitionState, state: &ControlState) -> Vec
         end.is_some_and(|end| !partition.has_left_ranges(view, &state.catalog, end))
     };
     let outlasting = (views.filter(|view| !view.ranges.is_empty())).filter(|view| {
-        let within = (state.must_be_clear_within_micros(view)).map_or(i64::MAX, |it| it.max(0));
-        (marks.outlast_retention_in(view, soon, within) && !view.could_hold_input())
-            || keeps_gap_open(view)
+        (marks.outlast_retention_in(view, soon) && !view.could_hold_input()) || keeps_gap_open(view)
     });
     outlasting.map(|view| view.id).collect()
+}
+
+/// For each view whose pin can move, the time by which it will need none of the records of `partition`.
+pub fn leaving_times(partition: &PartitionState, state: &ControlState) -> Vec<(ViewId, i64)> {
+    let marks = partition.marks_of_gone(&Archive::default());
+    let views = state.views_with_moving_pins();
+    Vec::from_iter(views.map(|view| (view.id, marks.leave_at(view, state.time_micros()))))
 }
 
 /// Fails if a view that is defined now, and is like the one with this id, would be refused.
