@@ -422,6 +422,8 @@ These twelve explain most of the design. Read them in this order.
 ### Fixed: suspension and sharing
 
 - [Suspended views were given up before anything had shown that they could be rebuilt](bug-uncleared-views.md)
+- [No forecast and no failed read deletes a view's only copy](pins.md)
+- [A recovery from a slow store evicted healthy workers](bug-slow-store.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
 - [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
 - [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)

@@ -31,6 +31,8 @@ use crate::{BlobName, Listing, Objects, PackUsage, Reservation, Unavailable, par
 const DEFAULT_SHARD_BYTES: usize = 512 << 10;
 /// A request for one object that takes longer than this has failed.
 pub(crate) const OBJECT_TIMEOUT: Duration = Duration::from_secs(20);
+/// A read is sent a second time once this share of its time has passed.
+const REPEAT_AFTER_ONE_IN: u32 = 10;
 /// A large object has one more second for each so many bytes.
 const SLOWEST_BYTES_A_SECOND: u64 = 256 << 10;
 /// The time for listing all of a cluster's objects, which a bucket does a thousand at a time.
@@ -484,7 +486,8 @@ impl Store {
     }
 
     async fn read(&self, name: &str) -> Result<Option<Bytes>, Unavailable> {
-        let found = within(self.timeout, self.objects.get(&self.key(name))).await?;
+        let key = self.key(name);
+        let found = first_answer(self.timeout, || self.objects.get(&key)).await?;
         (self.objects_read).fetch_add(found.is_some().into(), Ordering::Relaxed);
         Ok(found)
     }
@@ -514,6 +517,25 @@ impl Store {
 fn lost_among(names: &[String], shards: &[Found]) -> Vec<String> {
     let lost = (names.iter().zip(shards)).filter(|(_, found)| matches!(found, Err(Gap::Lost)));
     lost.map(|(name, _)| name.clone()).collect()
+}
+
+/// Repeats a read that stays silent, and takes the first answer. A recovery waits for its slowest read.
+async fn first_answer<T, F: Future<Output = Result<T, Unavailable>>>(
+    limit: Duration,
+    read: impl Fn() -> F,
+) -> Result<T, Unavailable> {
+    let repeat = async {
+        tokio::time::sleep(limit / REPEAT_AFTER_ONE_IN).await;
+        read().await
+    };
+    let either = async {
+        tokio::select! {
+            biased;
+            answer = read() => answer,
+            Ok(found) = repeat => Ok(found),
+        }
+    };
+    within(limit, either).await
 }
 
 async fn within<T>(

@@ -1,7 +1,9 @@
 //! A store that is out of date, or that answers wrongly, proves no blob lost.
 
-use std::sync::Arc;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -85,4 +87,40 @@ async fn shards_that_are_found_only_now_and_then_are_not_lost() {
         let read = store.get::<char>(blob).await;
         assert!(matches!(read, Ok('a') | Err(Error::Unavailable(_))));
     }
+}
+
+/// Never answers the first read of each object.
+#[derive(Default)]
+struct Silent(Arc<MemoryObjects>, Mutex<BTreeSet<String>>);
+
+#[async_trait]
+impl Objects for Silent {
+    async fn put(&self, key: &str, bytes: Bytes) -> Result<(), Unavailable> {
+        self.0.put(key, bytes).await
+    }
+
+    async fn get(&self, key: &str) -> Result<Option<Bytes>, Unavailable> {
+        let is_first = self.1.lock().expect("no test panics").insert(key.into());
+        match is_first {
+            true => std::future::pending().await,
+            false => self.0.get(key).await,
+        }
+    }
+
+    async fn list(&self, folder: &str) -> Result<Vec<String>, Unavailable> {
+        self.0.list(folder).await
+    }
+
+    async fn delete(&self, keys: Vec<String>) -> Result<(), Unavailable> {
+        self.0.delete(keys).await
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_that_is_never_answered_is_repeated_long_before_it_times_out() {
+    let objects = Arc::new(Silent::default());
+    let blob = Store::new(objects.0.clone()).put(1, 1, 'a').await.unwrap();
+    let store = Store::new(objects);
+    let read = tokio::time::timeout(Duration::from_secs(5), store.get::<char>(blob));
+    assert!(matches!(read.await, Ok(Ok('a'))));
 }

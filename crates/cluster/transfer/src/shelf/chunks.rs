@@ -2,23 +2,17 @@
 //!
 //! Nothing here is checked, since each block of a segment has a checksum of its own.
 //!
-//! A search that finds bytes absent has to start again, which costs far more than a quick store takes to answer.
-//! So a reader's thread waits for a moment, unless that has lately been in vain.
+//! A reader never waits here, since its thread must go on answering pings. It starts again when the bytes have come.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
-use std::sync::{Condvar, Mutex, PoisonError};
-use std::time::Duration;
+use std::sync::Mutex;
 
 use bytes::Bytes;
 use skewproof_net::lock;
-use tokio::time::Instant;
 
 pub(super) const CHUNK_BYTES: u64 = 16 << 10;
 const MAX_CHUNKS: usize = 1024;
-const LONGEST_WAIT: Duration = Duration::from_millis(100);
-/// After a wait in vain, nobody waits for this long.
-const REST: Duration = Duration::from_millis(400);
 
 /// A segment's number, and a chunk's place in it.
 type Name = (u64, u64);
@@ -26,7 +20,6 @@ type Name = (u64, u64);
 #[derive(Default)]
 pub(super) struct Chunks {
     held: Mutex<Held>,
-    filled: Condvar,
 }
 
 #[derive(Default)]
@@ -34,8 +27,6 @@ struct Held {
     /// `None` for one that has only been asked for.
     chunks: BTreeMap<Name, Option<Bytes>>,
     oldest_first: VecDeque<Name>,
-    /// From when a reader may wait. It is `None` if only the reader's own thread could fill a chunk.
-    waits_from: Option<Instant>,
 }
 
 fn places(range: &Range<u64>) -> Range<u64> {
@@ -43,10 +34,6 @@ fn places(range: &Range<u64>) -> Range<u64> {
 }
 
 impl Chunks {
-    pub fn allow_waiting(&self) {
-        lock(&self.held).waits_from.get_or_insert_with(Instant::now);
-    }
-
     /// Returns the stretches of whole chunks that the caller must fetch for some ranges.
     pub fn ask(&self, segment: u64, ranges: &[Range<u64>]) -> Vec<Range<u64>> {
         let (mut held, mut stretches) = (lock(&self.held), Vec::<Range<u64>>::new());
@@ -72,23 +59,11 @@ impl Chunks {
         }
         let excess = held.oldest_first.len().saturating_sub(MAX_CHUNKS);
         (held.oldest_first.drain(..excess)).for_each(|name| drop(held.chunks.remove(&name)));
-        self.filled.notify_all();
     }
 
     /// A range that has been asked for, if it has come.
     pub fn read(&self, segment: u64, range: Range<u64>) -> Option<Vec<u8>> {
-        let is_coming = |held: &mut Held| {
-            places(&range).any(|place| held.chunks.get(&(segment, place)) == Some(&None))
-        };
-        let mut held = lock(&self.held);
-        if held.waits_from.is_some_and(|from| from <= Instant::now()) {
-            let waited = (self.filled).wait_timeout_while(held, LONGEST_WAIT, is_coming);
-            let outcome;
-            (held, outcome) = waited.unwrap_or_else(PoisonError::into_inner);
-            if outcome.timed_out() {
-                held.waits_from = Some(Instant::now() + REST);
-            }
-        }
+        let held = lock(&self.held);
         let mut bytes = Vec::with_capacity((range.end - range.start) as usize);
         for place in places(&range) {
             let chunk = held.chunks.get(&(segment, place))?.as_ref()?;

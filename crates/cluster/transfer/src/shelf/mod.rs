@@ -20,7 +20,7 @@ use futures::{FutureExt, StreamExt};
 use skewproof_checkpoint::{Extent, Store};
 use skewproof_join::{SegmentFile, Shelf};
 use skewproof_net::{Endpoint, lock};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::chunks::Chunks;
@@ -34,8 +34,16 @@ pub(crate) const ABSENT_PAUSE: Duration = Duration::from_millis(20);
 const DISK_RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// After a loss, the disk gets no only copy for this long. Otherwise the recovery might lose one too.
 const DISK_DOUBTED_FOR: Duration = Duration::from_secs(30);
-/// A recovery has the store to itself for this long, before its segments are copied to the disk.
-const COPYING_DELAY: Duration = Duration::from_secs(5);
+/// So many segments are copied from the store at a time. Each is in memory meanwhile.
+const COPIES_AT_ONCE: usize = 8;
+
+struct Turns(Semaphore);
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self(Semaphore::new(COPIES_AT_ONCE))
+    }
+}
 
 /// One worker's segments.
 #[derive(Default)]
@@ -46,8 +54,8 @@ pub struct WorkerShelf {
     /// Whether the last write to the disk failed.
     is_full: AtomicBool,
     is_cramped: AtomicBool,
-    /// Held for the segment that is being copied from the store, though nothing waits for it.
-    turn: tokio::sync::Mutex<()>,
+    /// Held for each segment that is being copied from the store, though nothing waits for it.
+    turns: Turns,
 }
 
 /// What the shelf shares with its segments.
@@ -110,9 +118,9 @@ impl WorkerShelf {
         segment
     }
 
-    /// Copies some segments from the store without delay, and waits for that unless the disk is full.
+    /// Waits until some segments have been copied from the store, unless the disk is full.
     pub(crate) async fn copy_all(&self, segments: impl Iterator<Item = Arc<Segment>>) {
-        let segments = Vec::from_iter(segments.inspect(|it| it.hurry()));
+        let segments = Vec::from_iter(segments);
         for segment in segments {
             while matches!(segment.at_hand(), (None, None)) && !self.is_full.load(Relaxed) {
                 sleep(ABSENT_PAUSE).await;
@@ -166,7 +174,7 @@ impl WorkerShelf {
                 tokio::select! {
                     biased;
                     needed = until(&segment, |places| places.is_needed_whole) => needed?,
-                    own = self.wait_for_turn(&segment) => turn = Some((own, Instant::now())),
+                    own = self.wait_for_turn() => turn = own,
                 }
                 if !self.fetch(&segment, blobs).await? {
                     return self.report_loss(&segment, endpoint).await;
@@ -183,8 +191,7 @@ impl WorkerShelf {
                 match written {
                     Ok(copy) => {
                         with_places(&segment, |it| (it.memory, it.disk) = (None, Some(copy)));
-                        // The next copy waits, so that copying leaves most of the time to other work.
-                        return sleep(2 * turn.as_ref()?.1.elapsed()).map(Some).await;
+                        return Some(());
                     }
                     Err(_) if was_full => {}
                     Err(why) => tracing::warn!("the disk takes no more segments: {why}"),
@@ -198,9 +205,8 @@ impl WorkerShelf {
         }
     }
 
-    async fn wait_for_turn(&self, segment: &Weak<Segment>) -> tokio::sync::MutexGuard<'_, ()> {
-        let _either = timeout(COPYING_DELAY, until(segment, |places| places.is_awaited)).await;
-        let turn = self.turn.lock().await;
+    async fn wait_for_turn(&self) -> Option<SemaphorePermit<'_>> {
+        let turn = self.turns.0.acquire().await.ok();
         if self.is_full.load(Relaxed) {
             sleep(DISK_DOUBTED_FOR).await;
         }

@@ -46,8 +46,6 @@ pub(super) struct Places {
     misses: u64,
     /// Whether reading it in parts has failed, or has cost more than reading it all.
     pub is_needed_whole: bool,
-    /// Whether a build waits until it has been copied.
-    pub is_awaited: bool,
     pub is_lost: bool,
 }
 
@@ -202,11 +200,6 @@ impl Segment {
         self.shared.add(Chore::Copy(self.itself.clone()));
     }
 
-    pub(super) fn hurry(&self) {
-        lock(&self.places).is_awaited = true;
-        self.changed.notify_waiters();
-    }
-
     pub(super) fn at_hand(&self) -> (Option<Bytes>, Option<Arc<dyn DiskCopy>>) {
         let places = lock(&self.places);
         (places.memory.clone(), places.disk.clone())
@@ -241,10 +234,7 @@ impl Segment {
                 segment.shared.arrived.notify_one();
             };
             match store.threads() {
-                Some(threads) => {
-                    self.shared.chunks.allow_waiting();
-                    threads.spawn(read);
-                }
+                Some(threads) => drop(threads.spawn(read)),
                 None => self.shared.add(Chore::Read(Box::pin(read))),
             }
         }

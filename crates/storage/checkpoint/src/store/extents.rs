@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Error, Store, within};
+use super::{Error, Store, first_answer};
 use crate::{Blob, Extent, Part, Unavailable};
 
 /// Two extents are read in one request if no more than this lies between them.
@@ -76,7 +76,8 @@ impl Store {
     /// Gives no bytes for a missing object.
     async fn read_range(&self, name: String, range: Range<u64>) -> Result<Bytes, Unavailable> {
         let timeout = self.for_objects_of(range.end - range.start).timeout;
-        let found = within(timeout, self.objects.get_range(&self.key(&name), range)).await?;
+        let key = self.key(&name);
+        let found = first_answer(timeout, || self.objects.get_range(&key, range.clone())).await?;
         (self.objects_read).fetch_add(found.is_some().into(), Ordering::Relaxed);
         Ok(found.unwrap_or_default())
     }
