@@ -11,10 +11,12 @@
 **Cause.** A restore read each partition's end once, and never looked at where its entries landed. Opening any folder set its permissions.
 
 **Fix.** `Log::append_all` takes the offset of its first entry. The file log refuses an entry that would get another. On Kafka the writer checks each offset that it is given,
-and reads the end again if its last confirmation is over 2 s old. A restore also stops if the control log has grown. A read-only folder is left as it is.
+and reads the end again if its last confirmation is over 2 s old. A read-only folder is left as it is.
 
-**What remains.** Kafka has no conditional append. A process that is stopped between that check and the send can still add one entry to each partition.
+**That left a gap.** Kafka has no conditional append. A process that was stopped between the check and the send could still add one entry to each partition.
+So two restores now never run on one log. The first holds a file lock named after the log's first entry, and a later one must take that lock, which shows that the first has ended.
+On another machine nothing can show that, so it is refused, and needs a new prefix. A transactional producer would fence across machines, but its markers take offsets, and a restored entry must keep its own.
 
-**Test.** [`sole_writer.rs`](../crates/storage/log/tests/sole_writer.rs). The read-only mount was checked only with the tester's script.
+**Tests.** [`sole_writer.rs`](../crates/storage/log/tests/sole_writer.rs), and a paused restore in [`test_backups.py`](../tests/operations/test_backups.py). The read-only mount was checked only with the tester's script.
 
 **Cost.** One more request for each 4 MiB that is restored.

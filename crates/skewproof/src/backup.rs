@@ -96,8 +96,9 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let store = args.cluster.open_store()?;
     let log = args.cluster.open_log(Some(partitions)).await?;
     let progress = Progress::default();
-    let restoring =
-        skewproof_backup::restore((&backups, &backup), (log, partitions), &store, &progress);
+    let locks = args.cluster.is_on_kafka().then(std::env::temp_dir);
+    let log = (log, partitions, locks.as_deref());
+    let restoring = skewproof_backup::restore((&backups, &backup), log, &store, &progress);
     showing(&progress, restoring).await.with_context(failure)?;
     let version = backup.state.head();
     output::say(format_args!(

@@ -57,6 +57,10 @@ impl StoppedCluster {
         self.lock()
     }
 
+    pub fn is_on_kafka(&self) -> bool {
+        self.kafka.is_some()
+    }
+
     pub fn open_store(&self) -> Result<Store> {
         let Some(dir) = &self.dir else {
             ensure!(

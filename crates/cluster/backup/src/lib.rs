@@ -12,6 +12,7 @@ mod handover;
 mod input;
 mod restore;
 mod take;
+mod turn;
 
 use std::cell::Cell;
 use std::fmt;
