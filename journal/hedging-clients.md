@@ -26,3 +26,6 @@ The patience doubles instead, and the second subscription is closed as soon as t
 
 The console does the same, and races its requests for the status too. A browser lets it read from another origin only if that origin and the page's own policy both agree, so gateways are told each other's addresses.
 Taking those from heartbeats would need no flag, but a node does not know the name by which browsers reach it, and a wrong guess would be trusted with tokens.
+
+**A mistake.** At first every Python hedge counted as an attempt that might have been saved. A bad batch whose rejection took over 250 ms then stayed pending for ever, and blocked the good ones behind it.
+An independent tester found that. A rejection now waits for the other copies' answers.

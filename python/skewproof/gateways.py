@@ -7,7 +7,6 @@ import logging
 import random
 import ssl
 import time
-from collections.abc import Iterator
 from urllib.parse import urlsplit
 
 from skewproof.hedging import Answer, Hedger
@@ -138,17 +137,14 @@ class Gateways:
             answer = self._attempt(line.connect(), line.url.path.rstrip("/") + path, body, media_type, seconds)
             return answer, b"" if body is None and answer.status == 200 else answer.read()
 
-        def others() -> Iterator[Line]:
-            for url in self._urls[1:]:
-                self.unanswered += 1
-                yield Line(url, self._ca)
-
         if body is None or len(self) == 1:
             return exchange(self._line)
         first = self._line
         # If the race is interrupted, that line is still its thread's.
         self.forget()
-        winner = self._hedger.race(first, others(), exchange, WAITING_SECONDS * ("&wait=" in path))
+        others, in_doubt = (Line(url, self._ca) for url in self._urls[1:]), self._hedger.in_doubt
+        winner = self._hedger.race(first, others, exchange, WAITING_SECONDS * ("&wait=" in path))
+        self.unanswered += self._hedger.in_doubt - in_doubt
         at = self._urls.index(winner.line.url)
         self._urls, self._line = self._urls[at:] + self._urls[:at], winner.line
         if isinstance(winner.outcome, BaseException):

@@ -13,6 +13,8 @@ from skewproof.line import Line
 
 HEDGE_SECONDS = 0.25
 LONGEST_HEDGE_SECONDS = 16.0
+# After a 429, which asks for a pause anyway, the other attempts get this long to say that they saved nothing either.
+REFUSAL_SECONDS = 1.0
 
 Answer = tuple[http.client.HTTPResponse, bytes]
 
@@ -36,6 +38,15 @@ class Attempt(threading.Thread):
         if self._is_abandoned:
             self.line.close()
 
+    @property
+    def status(self) -> int | None:
+        return self.outcome[0].status if isinstance(self.outcome, tuple) else None
+
+    @property
+    def is_in_doubt(self) -> bool:
+        """Whether it may have saved its records."""
+        return self.line.is_sent and not (self.status and 400 <= self.status < 500 and self.status != 408)
+
     def abandon(self) -> None:
         self._is_abandoned = True
         self.line.cut()
@@ -48,6 +59,8 @@ class Hedger:
 
     def __init__(self) -> None:
         self._patience = HEDGE_SECONDS
+        self.in_doubt = 0
+        """How many of the attempts that lost may have saved their records."""
 
     def race(self, first: Line, others: Iterator[Line], exchange: Callable[[Line], Answer], delay: float) -> Attempt:
         """The attempt on `first` once it has ended, unless another has succeeded before. No answer is due before `delay`."""
@@ -63,13 +76,18 @@ class Hedger:
                         attempts.append(Attempt(line, exchange, ended))
                         attempts[-1].start()
                     continue
-                if attempt is attempts[0] or (isinstance(attempt.outcome, tuple) and attempt.outcome[0].status == 200):
+                if attempt is attempts[0] or attempt.status == 200:
                     winner = attempt
+            took = time.monotonic() - winner.began - delay
+            # A rejected batch may be dropped only if every copy is known to have been turned away.
+            if winner.status and not winner.is_in_doubt:
+                for attempt in attempts:
+                    attempt.join(REFUSAL_SECONDS if winner.status == 429 else None)
         finally:
             for attempt in attempts:
                 if attempt is not winner:
                     attempt.abandon()
-        took = time.monotonic() - winner.began - delay
+                    self.in_doubt += attempt.is_in_doubt
         if took > self._patience:
             self._patience = min(2 * self._patience, LONGEST_HEDGE_SECONDS)
         elif took < self._patience / 4:

@@ -31,9 +31,10 @@ class Line:
             )
             self._connection.connect()
             self._socket = self._connection.sock
+        # In this order, a line that has been cut and is then seen to have sent nothing never will.
+        self.is_sent = True
         if self._is_cut:
             raise ConnectionAbortedError("the connection is no longer wanted")
-        self.is_sent = True
         return self._connection
 
     def cut(self) -> None:

@@ -6,10 +6,12 @@ import threading
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 import skewproof
+from skewproof.gateways import Gateways
 from support.harness import PATIENCE, Cluster, eventually
 
 TOTAL = "SELECT n FROM total"
@@ -39,6 +41,24 @@ def test_a_batch_that_two_paused_gateways_hold_is_saved_by_a_third_and_counts_on
     for gateway in range(3):
         cluster.sql("INSERT INTO s VALUES (0, '')", gateway=gateway)
     assert cluster.sql(TOTAL) == [(13,)]
+
+
+def test_a_batch_that_every_gateway_rejects_is_dropped_though_it_was_hedged(
+    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    attempt, all_are_asked = Gateways._attempt, threading.Barrier(3, timeout=PATIENCE)
+
+    def together(*arguments: Any) -> Any:
+        all_are_asked.wait()
+        return attempt(*arguments)
+
+    with closing(skewproof.Client(cluster.http_urls).producer("s")) as producer:
+        with monkeypatch.context() as patch, pytest.raises(skewproof.Rejected):
+            patch.setattr(Gateways, "_attempt", together)
+            producer.send([{"k": "bad"}])
+        assert producer.pending == 0
+        producer.send([{"k": 1}], visible=True)
+    assert cluster.sql(TOTAL) == [(1,)]
 
 
 def test_a_subscriber_leaves_each_paused_gateway_and_never_goes_back(cluster: Cluster) -> None:
