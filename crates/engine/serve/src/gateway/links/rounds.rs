@@ -74,6 +74,11 @@ impl Links {
         }
     }
 
+    /// Whether the next round may ask some cell something.
+    pub fn has_requests(&self) -> bool {
+        !self.following.is_empty() || self.links.iter().any(|link| link.is_urgent)
+    }
+
     /// Makes the next round ask the cells whose scans are unfinished.
     pub fn continue_scans(&mut self) {
         for link in &mut self.links {

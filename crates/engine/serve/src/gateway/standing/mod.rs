@@ -44,6 +44,8 @@ const MAX_SCAN_TIME: Duration = Duration::from_millis(500);
 const OPENING_VALUES: usize = 1 << 20;
 /// How many are opened while the cells' sizes are not known yet.
 const GUESSED_OPENINGS: usize = 8;
+/// After this many rounds in a row that ask no cell anything, the searches are opened again.
+const MAX_IDLE_ROUNDS: u32 = 1000;
 
 /// Every selection is looked at within this many versions, to see whether its readers have gone.
 const SWEEP_VERSIONS: usize = 64;
@@ -278,7 +280,7 @@ impl Standing {
 
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), RoundError> {
         let (version, started) = (cells.version(), cells.clock());
-        let mut scan_deadline = None;
+        let (mut scan_deadline, mut idle_rounds) = (None, 0);
         let may_overlap =
             self.class != Class::Paced && self.ids_of(SharedSelection::is_behind).is_empty();
         self.hand_over(Some(links));
@@ -315,6 +317,15 @@ impl Standing {
                 }
             }
             links.continue_scans();
+            // A search that awaits a scan which no cell is making would go round for ever, and never yield.
+            idle_rounds = if links.has_requests() {
+                0
+            } else {
+                idle_rounds + 1
+            };
+            if idle_rounds > MAX_IDLE_ROUNDS {
+                return Err(RoundError::OutOfSync);
+            }
             let is_steady = |id: &WatchId| self.selections[id].tracker.has_settled;
             // Asking ahead would leave the scans no rounds of their own.
             let overlaps = may_overlap
