@@ -29,6 +29,9 @@ The janitor cannot list the pages of a manifest that it cannot read. It spares e
 
 Archives had the same fault: a router that could not read the index wrote a new one without the old segments. It now fails, and trims nothing, until an operator accepts the loss in the store's marker. The leader logs that.
 
+The first version missed a view that has no checkpoint, and whose input is held in the archive. A router reported a misread archive as trimmed input, and the view was given up. Those are now two outcomes.
+A new view is still refused in either case, since it can be defined again. A sink that meets a misread checkpoint while it retraces missed versions still gets a gap, and then their net change.
+
 ## Pins
 
 A suspended view needs every record after its *pin*, which starts at its checkpoint, or at zero. At each checkpoint the routers report by what time all records so far will have left the view's ranges.

@@ -92,7 +92,7 @@ def test_a_page_that_is_beyond_repair_costs_only_its_own_view(tmp_path):
             path.write_bytes(path.read_bytes().replace(b"qZ7x", b"pZ7x"))
         cluster.start()
         counts.check()
-        eventually(lambda: "toy: suspended: none of its checkpoints" in coordinator_output(cluster))
+        eventually(lambda: "toy: suspended: what was saved" in coordinator_output(cluster))
         with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
             cluster.sql("SELECT * FROM toy")
         assert "the checkpoint of toy has failed" in coordinator_output(cluster)

@@ -8,8 +8,9 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.checkpoints import ACCEPTED_LOSS, QUICK, Counts, checkpoints, objects
+from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts, checkpoints, objects
 from support.harness import BINARY, Cluster, eventually
+from support.suspension import pass_checkpoints, resume, suspend, trim_the_log
 
 TABLE = "CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)"
 STATES = "SELECT DISTINCT state FROM skewproof.views WHERE view IN ('t', 'of_still', 'of_moving')"
@@ -82,6 +83,22 @@ def test_tables_and_views_come_back_with_all_that_was_sent_meanwhile(tmp_path: P
         cluster.start()
         counts.check()
         assert cluster.sql("SELECT count(*) FROM t") == [(1001,)]
+
+
+def test_a_view_that_was_never_saved_keeps_its_input_in_the_archive(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--checkpoint-interval-ms", 3_600_000, "--input-partitions", 2, workers=2) as cluster:
+        cluster.sql(f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM s (k INT) {TRIMMED}")
+        cluster.sql("CREATE MATERIALIZED VIEW unsaved AS SELECT k, count(*) FROM s GROUP BY k")
+        cluster.sql("INSERT INTO s SELECT generate_series(1, 1000)")
+        suspend(cluster, "unsaved")
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        trim_the_log(cluster)
+        with misread(cluster):
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="kept and tried again"):
+                resume(cluster, "unsaved")
+            pass_checkpoints(cluster, 3)
+        trim_the_log(cluster)
+        await_rows(cluster, "SELECT count(*) FROM unsaved", [(1000,)])
 
 
 def archived(cluster: Cluster) -> Counts:

@@ -57,11 +57,7 @@ impl Audit {
         let mut views = self.state.layout.views.values();
         views.any(|deployment| {
             let is_unreadable = |it: &Deployment| {
-                it.is_stopped()
-                    && self
-                        .state
-                        .checkpoints
-                        .has_misread(Subject::View(it.view.id))
+                (it.suspension()).is_some_and(|why| why.starts_with(crate::Lag::UNREADABLE))
             };
             let sources = || {
                 self.state

@@ -31,6 +31,9 @@ pub struct Lag {
 impl Lag {
     /// The reason of a view that is too many versions behind its sources.
     pub const OUTRUN: &str = "it cannot keep up with the changes of the views that it reads";
+    /// How the reason of a view that is suspended by [`LagChange::Unreadable`] begins.
+    pub const UNREADABLE: &str = "what was saved of its trimmed input could not be read. \
+        That is kept and tried again. If it is gone for good, restore a backup or drop this";
 }
 
 /// A decision about a view that cannot keep up. Most have their reason.

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use skewproof_control::{
     Build, Change, CheckpointChange, ControlState, Deployment, Doubt, Extent, Grid, HistorySource,
-    LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, TimeChange, ViewId,
+    Lag, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, TimeChange, ViewId,
     WorkerId,
 };
 use skewproof_hypercube::{CellIndex, Proposal};
@@ -34,9 +34,6 @@ const MIN_MOVES_AT_ONCE: usize = 4;
 const REPLAYED_BYTES_A_SECOND: u64 = 100 << 20;
 /// Ends the reason for a migration in which some cell sheds rows.
 const IN_PLACE: &str = " (in place)";
-
-const UNREADABLE: &str = "none of its checkpoints could be read, and its input has been trimmed. \
-    They are kept and tried again. If they are gone for good, restore a backup or drop it";
 
 /// The changes that end `build` if it is over, or that replace the nodes which it has lost.
 pub fn conclude(
@@ -96,23 +93,21 @@ pub fn conclude(
                 return vec![abort("the checkpoint store does not answer")];
             }
             Some(Outcome::AwaitingStore) if is_replay_worthwhile(state, deployment, build) => {
-                let subject = Subject::View(view);
-                let newest = state.checkpoints.newest_version(subject);
-                let distrust = newest.map(|version| CheckpointChange::Distrust(subject, version));
                 let abort = abort("the checkpoint store does not answer, so the log is replayed");
-                return distrust
-                    .map(Change::Checkpoints)
-                    .into_iter()
-                    .chain([abort])
-                    .collect();
+                return distrust(state, view).into_iter().chain([abort]).collect();
             }
-            Some(Outcome::Impossible(why)) if state.must_replay(view) => {
+            Some(Outcome::Impossible(why) | Outcome::Misread(why)) if state.must_replay(view) => {
                 return vec![Change::Time(TimeChange::CannotReplay(view)), abort(why)];
+            }
+            Some(Outcome::Misread(why)) if whole.is_none() => {
+                return vec![when_misread(state, deployment, why)];
             }
             Some(Outcome::Impossible(why)) if whole.is_none() => {
                 return vec![when_impossible(state, deployment, why.clone())];
             }
-            Some(Outcome::Failed(why) | Outcome::Impossible(why)) => return vec![abort(why)],
+            Some(Outcome::Failed(why) | Outcome::Impossible(why) | Outcome::Misread(why)) => {
+                return vec![abort(why)];
+            }
             None | Some(Outcome::AwaitingStore) => {
                 total = None;
                 let lost_router = source.router().filter(|router| !liveness.is_fit(router));
@@ -126,6 +121,15 @@ pub fn conclude(
         }
     }
     total.map_or(takeovers, |bytes| vec![Change::FinishBuild { view, bytes }])
+}
+
+/// Has the next build of `view` do without its newest checkpoint.
+fn distrust(state: &ControlState, view: ViewId) -> Option<Change> {
+    let subject = Subject::View(view);
+    let newest = state.checkpoints.newest_version(subject)?;
+    Some(Change::Checkpoints(CheckpointChange::Distrust(
+        subject, newest,
+    )))
 }
 
 /// Whether the workers of all the cells that a recovery would replace in `grid` have been heard again.
@@ -186,6 +190,19 @@ pub fn reader_to_replace<'a>(
         })
 }
 
+/// What becomes of a view whose trimmed input reads wrongly. If it has had rows, that may be their only copy.
+/// A new one can be defined again.
+fn when_misread(state: &ControlState, deployment: &Deployment, why: &str) -> Change {
+    let view = deployment.view.id;
+    let is_saved = state.checkpoints.newest(Subject::View(view)).is_some();
+    if is_saved || deployment.serving().is_some() || deployment.emptied_at > 0 {
+        let why = format!("{} ({why})", Lag::UNREADABLE);
+        Change::Lag(view, LagChange::Unreadable(why))
+    } else {
+        when_impossible(state, deployment, why.into())
+    }
+}
+
 /// What becomes of a view whose build lacks input. One that is suspended is tried again if that could help:
 /// an archive may be on a disk that is not mounted, and trimmed records leave a range in time.
 fn when_impossible(state: &ControlState, deployment: &Deployment, why: String) -> Change {
@@ -193,7 +210,7 @@ fn when_impossible(state: &ControlState, deployment: &Deployment, why: String) -
     let is_saved = state.checkpoints.newest(Subject::View(view)).is_some();
     let is_retried = deployment.retried_after.is_some();
     if is_saved && state.checkpoints.to_restore(view).next().is_none() {
-        Change::Lag(view, LagChange::Unreadable(UNREADABLE.into()))
+        Change::Lag(view, LagChange::Unreadable(Lag::UNREADABLE.into()))
     } else if is_saved && deployment.is_never_suspended() {
         Change::AbortBuild { view, why }
     } else if !(is_saved || is_retried || has_reader_to_spare(state, deployment)) {

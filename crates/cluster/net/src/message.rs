@@ -564,6 +564,8 @@ pub enum Outcome {
     },
     /// The input that the view needs has been trimmed, so no build can succeed.
     Impossible(String),
+    /// That input is in the log's origin or its archive, which read wrongly. They may read well later.
+    Misread(String),
     /// Something else went wrong; a new build may succeed.
     Failed(String),
 }

@@ -9,7 +9,14 @@ use skewproof_follower::{Archive, ArchivedEntries, PartitionState, Segment};
 use skewproof_query::View;
 use skewproof_transfer::Blobs;
 
-/// Why a build cannot have a saved part of the log, which is damaged beyond repair.
+/// Why a view cannot be built from the origin.
+pub enum Lack {
+    Gone(String),
+    /// The store may be damaged, or may read well later.
+    Misread(String),
+}
+
+/// Why a build cannot have a saved part of the log.
 pub fn unreadable(what: &str, why: &str) -> String {
     format!("the log has been trimmed, and its {what} is unreadable: {why}")
 }
@@ -65,26 +72,27 @@ pub async fn open(
     saved: (Blob, Option<Blob>),
     view: &View,
     time_micros: i64,
-) -> Result<(PartitionState, Archive), String> {
-    let (origin, mut archive) = read(blobs, saved).await?;
+) -> Result<(PartitionState, Archive), Lack> {
+    let (origin, mut archive) = read(blobs, saved).await.map_err(Lack::Misread)?;
     for stream in view.logged_streams() {
         let adopted = adopt(blobs, &origin, &mut archive, stream.id).await;
-        adopted.map_err(|why| unreadable("archive", &why))?;
+        adopted.map_err(|why| Lack::Misread(unreadable("archive", &why)))?;
     }
     if let Some(stream) = origin.marks_of_gone(&archive).needed_by(view, time_micros) {
-        return Err(format!(
+        return Err(Lack::Gone(format!(
             "it may need records of \"{stream}\" that have been trimmed from the log; \
              only a recent range within the stream's retention can do without them, \
              or else WITH (history = 'retained') starts a view from the records that are kept; \
              a view that has that option already must be dropped first"
-        ));
+        )));
     }
     // The marks show what a stream with a retention has lost, just as they show what has expired.
     let unmarked =
         (view.logged_streams()).filter(|it| it.retention_micros.is_none() || it.table.is_some());
     let streams = BTreeSet::from_iter(unmarked.map(|stream| stream.id));
     if !archive.damaged.is_disjoint(&streams) {
-        return Err(unreadable("archive", "an earlier index was beyond repair"));
+        let why = unreadable("archive", "an earlier index was beyond repair");
+        return Err(Lack::Gone(why));
     }
     Ok((origin, archive))
 }
@@ -126,5 +134,8 @@ pub async fn check(blobs: &Blobs, state: &ControlState, id: ViewId) -> Result<()
         let blobs_of_partition = (*saved, origin.archives.get(partition as usize).copied());
         (open(blobs, blobs_of_partition, view, state.time_micros()).await).map(drop)
     });
-    futures::future::try_join_all(checks).await.map(drop)
+    match futures::future::try_join_all(checks).await {
+        Ok(_) => Ok(()),
+        Err(Lack::Gone(why) | Lack::Misread(why)) => Err(why),
+    }
 }

@@ -166,6 +166,7 @@ impl History {
                 };
             }
             Err(Fault::Trimmed(why)) => return Outcome::Impossible(why),
+            Err(Fault::Misread(why)) => return Outcome::Misread(why),
             Err(Fault::Unreadable(why)) => return Outcome::Failed(why),
             // The coordinator trims no input while a build is replaying it (see `retention.rs` in
             // `control`). So this build has already ended, and the log has lost nothing.
@@ -239,14 +240,14 @@ impl History {
                 let view = self.program.view();
                 let opened =
                     origin::open(&self.blobs, (blob, archive), view, self.time_micros).await;
-                let opened = opened.map_err(Fault::Trimmed)?;
+                let opened = opened.map_err(Fault::from)?;
                 self.replay_archive(partition, &opened, false, rider)
                     .await?;
                 Place::saved(partition, blob, opened.0)
             }
             ReplayStart::Retained(blob, archive) => {
                 let read = origin::read(&self.blobs, (blob, archive)).await;
-                let read = read.map_err(Fault::Trimmed)?;
+                let read = read.map_err(Fault::Misread)?;
                 self.replay_archive(partition, &read, true, rider).await?;
                 Place::saved(partition, blob, read.0)
             }
@@ -259,7 +260,7 @@ impl History {
                 let saved = self.blobs.read(partition_state).await;
                 let saved = saved.map_err(|why| Fault::Checkpoint(version, why))?;
                 let read = origin::read(&self.blobs, (origin, archive)).await;
-                let read = read.map_err(Fault::Trimmed)?;
+                let read = read.map_err(Fault::Misread)?;
                 self.replay_archive_since(partition, &saved, &read, rider)
                     .await?;
                 Place::saved(partition, origin, read.0)

@@ -24,7 +24,18 @@ pub enum Fault {
     Missing(Rc<LogError>),
     /// The input that the view needs has been trimmed.
     Trimmed(String),
+    /// What was saved of it reads wrongly.
+    Misread(String),
     Unreadable(String),
+}
+
+impl From<origin::Lack> for Fault {
+    fn from(lack: origin::Lack) -> Self {
+        match lack {
+            origin::Lack::Gone(why) => Self::Trimmed(why),
+            origin::Lack::Misread(why) => Self::Misread(why),
+        }
+    }
 }
 
 impl From<Malformed> for Fault {
@@ -162,7 +173,7 @@ impl Reader {
             return Ok(Some(fresh));
         };
         if self.segment.is_empty() {
-            let lost = |why: String| Fault::Trimmed(origin::unreadable("archive", &why));
+            let lost = |why: String| Fault::Misread(origin::unreadable("archive", &why));
             self.segment = self.blobs.read(blobs[*left - 1]).await.map_err(lost)?;
             self.segment.truncate(self.segment.len() - *taken);
         }

@@ -291,9 +291,10 @@ impl StandIn {
         };
         match try_join(source(sender).map(Ok), inserting).await?.0 {
             Outcome::Delivered { .. } => Ok(()),
-            Outcome::Damaged { why, .. } | Outcome::Failed(why) | Outcome::Impossible(why) => {
-                Err(anyhow!(why))
-            }
+            Outcome::Damaged { why, .. }
+            | Outcome::Failed(why)
+            | Outcome::Impossible(why)
+            | Outcome::Misread(why) => Err(anyhow!(why)),
             Outcome::AwaitingStore => Err(anyhow!("the checkpoint store does not answer")),
         }
     }
