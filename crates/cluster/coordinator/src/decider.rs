@@ -301,7 +301,7 @@ impl Decider {
         } else if leader.is_some_and(is_silent) {
             patience.min(timing::with_grace(timing::TAKEOVER_AFTER))
         } else {
-            timing::TAKEOVER_AFTER
+            timing::with_grace(timing::TAKEOVER_AFTER)
         };
         let abandoned = self.liveness.now >= last_active + time_limit
             && self.liveness.available(Role::Router).next().is_some();

@@ -638,7 +638,8 @@ fn judge(
             false => LagChange::Suspend(why),
         })
     } else if lag.is_none() {
-        (waited > timing::LAGGING_AFTER).then(|| LagChange::Behind(behind(timing::LAGGING_AFTER)))
+        (waited > timing::with_grace(timing::LAGGING_AFTER))
+            .then(|| LagChange::Behind(behind(timing::LAGGING_AFTER)))
     } else {
         // Below a suspended view, a grid stays interrupted however well it keeps up with the rest.
         let cannot_resync = state.layout.suspended_source(view).is_some();

@@ -133,7 +133,7 @@ impl Liveness {
 
     fn suspect_after(&self) -> Duration {
         // Cells that are rebuilt on suspicion get their worker evicted, so this must stretch as well.
-        self.tolerated_silence().max(self.starved_silence())
+        timing::with_grace(self.tolerated_silence().max(self.starved_silence()))
     }
 
     /// How long a healthy worker may be kept from running, if hosts are short of CPU time.
@@ -142,10 +142,10 @@ impl Liveness {
     }
 
     fn dead_after(&self) -> Duration {
-        match self.most_are_silent {
+        timing::with_grace(match self.most_are_silent {
             true => timing::ALL_DEAD_AFTER,
             false => timing::DEAD_AFTER.max(self.starvation.dead_after().unwrap_or_default()),
-        }
+        })
     }
 
     fn tolerated_silence(&self) -> Duration {
@@ -219,7 +219,7 @@ impl Liveness {
             };
             if expected.is_none_or(|version| heard.report.version >= version) {
                 heard.kept_up_at = now;
-            } else if heard.at > heard.kept_up_at + timing::CUT_OFF_AFTER
+            } else if heard.at > heard.kept_up_at + timing::with_grace(timing::CUT_OFF_AFTER)
                 && now >= heard.quarantined_until
                 && (node.role != Role::Router || some_router_keeps_up)
                 && (heard.at > heard.kept_up_at + timing::CUT_OFF_BESIDE_BAD_LINK_AFTER

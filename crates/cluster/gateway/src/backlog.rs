@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use skewproof_control::ControlState;
-use skewproof_control::timing::MAX_INGEST_LAG;
+use skewproof_control::timing::{MAX_INGEST_LAG, with_grace};
 use skewproof_log::{Log, LogError, Partition, Reader, Topic};
 use skewproof_net::lock;
 use tokio::time::{Instant, sleep};
@@ -59,10 +59,10 @@ impl Backlog {
         if now < Duration::from_millis(self.young_until_ms.load(Relaxed)) {
             return None;
         }
-        let age = self.age(state);
-        let until = now + MAX_INGEST_LAG.saturating_sub(age);
+        let (age, limit) = (self.age(state), with_grace(MAX_INGEST_LAG));
+        let until = now + limit.saturating_sub(age);
         (self.young_until_ms).store(until.as_millis() as u64, Relaxed);
-        (age > MAX_INGEST_LAG).then_some(age)
+        (age > limit).then_some(age)
     }
 
     /// The age of the oldest entry that the views which set the pace have not applied.
