@@ -9,11 +9,13 @@ import pytest
 pytest.register_assert_rewrite("support")
 
 from support import failures
-from support.harness import Cluster, Kafka
+from support.harness import ROOT, Cluster, Kafka
 from support.pacing import await_spare_cores
 
 IS_PARALLEL = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
 SHARES_OF_SEEDS = 3
+FAULTLESS = {ROOT / "tests" / line for line in (ROOT / "tests/faultless.txt").read_text().splitlines()[1:]}
+GRACE_SECONDS = 20
 SLOWEST = [
     "test_backups",
     "test_benchmark_commands",
@@ -39,6 +41,8 @@ def pytest_collection_modifyitems(items):
     for item in items:
         share = item.callspec.params["seed"] % SHARES_OF_SEEDS if "trial" in item.fixturenames else ""
         item.add_marker(pytest.mark.xdist_group(f"{item.module.__name__}{share}"))
+        if item.path.resolve() in FAULTLESS:
+            item.add_marker(pytest.mark.faultless)
     if IS_PARALLEL:
         items.sort(key=place_in_a_parallel_run)
 
@@ -52,6 +56,17 @@ def place_in_a_parallel_run(item):
 def spare_cores(tmp_path_factory):
     if IS_PARALLEL:
         await_spare_cores(tmp_path_factory.getbasetemp().parent / "pacing.lock")
+
+
+@pytest.fixture(scope="module", autouse=True)
+def grace(request):
+    """The clusters of a module without faults overlook a stall of the host. All others have production's timing."""
+    with pytest.MonkeyPatch.context() as patch:
+        if request.path.resolve() in FAULTLESS:
+            patch.setenv("SKEWPROOF_GRACE_SECONDS", str(GRACE_SECONDS))
+        else:
+            patch.delenv("SKEWPROOF_GRACE_SECONDS", raising=False)
+        yield
 
 
 @pytest.hookimpl(wrapper=True, tryfirst=True)

@@ -1,4 +1,4 @@
-//! Runs seeds in the CPU time that other tests leave over.
+//! Runs seeds side by side.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,8 +10,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// Each seed's result. Several tests call this at once, so each takes only some of the cores.
 pub fn results(scenario: Scenario, seeds: Range<u64>) -> BTreeMap<u64, Result<Summary, Violation>> {
-    // Simulated time waits for a slow thread, and the clocks of real clusters do not.
-    let _ = rustix::process::nice(19);
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     simulate_many(scenario, seeds, cores.div_ceil(4), BTreeMap::from_iter)
 }
