@@ -1,0 +1,21 @@
+# Tests on a busy host
+
+[The suite](faster-tests.md) took 26 minutes on an idle host, and failed or overran on a busy one. A design review by a model named the causes.
+
+| cause | cure |
+|---|---|
+| Clippy and the simulator ran at the lowest priority, yet had to finish. | They have the usual priority, and run beside the build. The simulator starts once its program is linked, while DataFusion's last crates leave most cores idle. |
+| A stall of 1.5 s evicted a worker, and one of 3 s had input refused, in tests about SQL. | `SKEWPROOF_GRACE_SECONDS` lengthens the limits of suspicion, eviction, quarantine, takeover, lag and admission. Only the modules in `tests/faultless.txt` get it. |
+| All end-to-end tests waited for the fault scenarios, which need the disk. | The listed modules have their folders in memory, and run beside the scenarios. |
+| A hundred fresh seeds could refuse an innocent change. | A hundred more fixed ones take their place. CONTRIBUTING.md has the command for fresh ones. |
+| Two planted bugs no longer applied, and nothing said so. | They are planted again, and lint checks that all apply. |
+
+## What was decided against
+
+None of these was built.
+
+- **The simulator at the usual priority, where it was.** Its 16 threads would have competed with the fault scenarios, which go by the clock.
+- **Grace by default, with a mark for fault tests.** A forgotten mark would silently weaken a fault test. A forgotten line in the list costs only time.
+  Whole modules are listed, because their tests share a cluster. So a test without faults gets no grace if its module also has one with them.
+- **No wait for spare cores.** Most modules still have production's timing, and without the wait they [starve each other](faster-tests.md#what-was-tried).
+- **A `Timing` value that every role is handed.** Six uses decide whether a stall has consequences, so only those changed. Shorter periods of housekeeping would need the whole value.
