@@ -19,3 +19,11 @@ None of these was built.
   Whole modules are listed, because their tests share a cluster. So a test without faults gets no grace if its module also has one with them.
 - **No wait for spare cores.** Most modules still have production's timing, and without the wait they [starve each other](faster-tests.md#what-was-tried).
 - **A `Timing` value that every role is handed.** Six uses decide whether a stall has consequences, so only those changed. Shorter periods of housekeeping would need the whole value.
+
+## What was seen
+
+Each figure is from one run, on 32 cores that nine builds shared, at load averages of 60 to 260. The whole suite has not been timed in this form.
+
+- The 860 tests of the listed modules took 19 minutes on three pytest workers, and kept 490 MB in memory. Two failed, because the program had been copied without `skewproof-bench`. None failed for a stall.
+- After its build, `quick` took 15 s for its seeds, 18 s for its smoke test and 14 minutes for Rust's tests. **The aim of five minutes on 8 cores is missed.** The tests `reads` of `serve` alone took 454 s.
+- Building all 96 programs without incremental state took 36 minutes, eight at a time. Several tests' programs each take from two to six CPU-minutes to compile.
