@@ -44,6 +44,7 @@ SELECT * FROM generate_series(1, NULL)
 SELECT * FROM generate_series(1, 2, 0)
 SELECT * FROM generate_series(0.5, 2, 0.5)
 SELECT * FROM generate_series(1::float8, 2)
+SELECT g FROM generate_series('2027-01-01T10:00:00Z', '2027-01-01T12:00:00+01', INTERVAL '20 minutes') g
 SELECT g FROM generate_series(TIMESTAMP '2027-01-31', '2027-04-30', '1 month') g
 SELECT g FROM generate_series(DATE '2027-01-01', DATE '2027-01-02', INTERVAL '12 hours') g
 SELECT g, count(t) FROM generate_series('2027-01-01T10:00:00Z'::timestamptz, '2027-01-01T12:00:00Z', '1 hour') g LEFT JOIN many ON t = g GROUP BY 1 ORDER BY 1

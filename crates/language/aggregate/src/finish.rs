@@ -129,16 +129,19 @@ fn of_values(
         return Ok(Value::Null);
     };
     match function {
-        OfValues::Interpolated(bits) => {
-            let position = f64::from_bits(bits) * (number_of(values)? - 1.0);
-            Ok(
-                match [position.floor(), position.ceil()].map(|at| nth(values, at + 1.0)) {
-                    [Value::Double(low), Value::Double(high)] if position.fract() > 0.0 => {
-                        Value::Double(low + position.fract() * (high - low))
-                    }
-                    [low, _] => low,
-                },
-            )
+        OfValues::Interpolated(bits) | OfValues::InterpolatedDescending(bits) => {
+            let count = number_of(values)?;
+            let value = |at: f64| match function {
+                OfValues::Interpolated(_) => nth(values, at + 1.0),
+                _ => nth(values, count - at),
+            };
+            let position = f64::from_bits(bits) * (count - 1.0);
+            Ok(match [position.floor(), position.ceil()].map(value) {
+                [Value::Double(low), Value::Double(high)] if position.fract() > 0.0 => {
+                    Value::Double(low + position.fract() * (high - low))
+                }
+                [low, _] => low,
+            })
         }
         OfValues::List | OfValues::DistinctList => {
             let mut list = String::new();

@@ -222,6 +222,8 @@ pub enum OfValues {
     DistinctSum,
     /// The mean, with each value once.
     DistinctAvg,
+    /// As [`Self::Interpolated`], but counted from the greatest.
+    InterpolatedDescending(u64),
 }
 
 impl Function {

@@ -81,12 +81,11 @@ impl Select {
                 Ok(parts.keep_values(Function::Percentile(fraction.to_bits()), value, ty))
             }
             Reducer::PercentileCont(Some(fraction)) => {
-                let rising = |expr| match descends {
-                    true => Expr::call(Operator::Math(MathFunction::Negate), vec![expr], ty),
-                    false => expr,
+                let function = match descends {
+                    true => OfValues::InterpolatedDescending(fraction.to_bits()),
+                    false => OfValues::Interpolated(fraction.to_bits()),
                 };
-                let function = Function::OfValues(OfValues::Interpolated(fraction.to_bits()));
-                let found = rising(parts.keep_values(function, rising(value.clone()), ty));
+                let found = parts.keep_values(Function::OfValues(function), value.clone(), ty);
                 Ok(parts.signed_percentile(without_zero_sign(found), fraction, &value))
             }
         }

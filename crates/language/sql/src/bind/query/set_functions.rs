@@ -262,13 +262,15 @@ fn series(
     mut args: Vec<Term>,
     missing: &SqlError,
 ) -> Result<Option<(SetFunction, Vec<Expr>, Type)>, SqlError> {
-    let is_of_times = args.iter().any(|arg| arg.ty().is_some_and(Type::is_time));
+    let is_of_times = args.iter().any(|arg| arg.ty().is_some_and(Type::is_time))
+        || args.get(2).and_then(Term::ty) == Some(Type::Interval);
     let (args, ty) = if is_of_times {
         let step = args.pop().filter(|step| step.fits(Type::Interval));
         let (Some(step), 2) = (step, args.len()) else {
             return Ok(None);
         };
         let ty = match unify(args.clone(), |_, _| missing.clone())?.1 {
+            _ if args.iter().all(|end| end.ty().is_none()) => Type::TimestampTz,
             Type::Date => Type::TimestampTz,
             other => other,
         };
