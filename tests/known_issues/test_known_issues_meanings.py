@@ -35,15 +35,3 @@ def test_a_view_does_not_fail_on_a_column_that_nothing_reads(cluster):
 @known_issue("an OID is held as a BIGINT")
 def test_an_oid_is_a_string_in_json(cluster):
     assert cluster.sql("SELECT to_jsonb(7::oid)::text") == [('"7"',)]
-
-
-@known_issue("a window with an order comes first, and does not compute the other's argument")
-def test_a_skipped_record_is_in_no_window(cluster):
-    query = "SELECT row_number() OVER (ORDER BY id DESC), sum(machine::int) OVER () FROM requests"
-    assert as_view(cluster, query, "skip") == [(1, 7), (2, 7)]
-
-
-@known_issue("only an equality's failure reaches the outer row")
-def test_a_skipped_record_is_left_out_beside_an_inequality(cluster):
-    query = "SELECT id FROM requests r WHERE NOT EXISTS (SELECT FROM machines m WHERE m.id > r.machine::int)"
-    assert as_view(cluster, query, "skip") == [(1,), (2,)]

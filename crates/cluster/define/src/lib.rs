@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, OnError, SqlError, Stream, within_effort};
-use skewproof_sql::without_refinements;
+use skewproof_sql::Refinement;
 
 use heirs::Succession;
 pub use kept::{keeping, may_keep};
@@ -107,13 +107,15 @@ fn try_keeping_rows(
         Ok((next, defined, succession.unwrap_or_default()))
     };
     let refined = attempt()?;
-    if refined.2.lacks_donor
-        && let Ok((next, defined, succession)) = without_refinements(attempt)
-        && !succession.lacks_donor
-        && (next.pending_views().filter(|it| it.id > catalog.last_id))
-            .all(|it| next.options(it.id).on_error == OnError::Fail)
-    {
-        return Ok((next, defined, succession));
+    for refinement in Refinement::NEWEST_FIRST {
+        if refined.2.lacks_donor
+            && let Ok((next, defined, succession)) = refinement.without(attempt)
+            && !succession.lacks_donor
+            && (next.pending_views().filter(|it| it.id > catalog.last_id))
+                .all(|it| next.options(it.id).on_error == OnError::Fail)
+        {
+            return Ok((next, defined, succession));
+        }
     }
     Ok(refined)
 }

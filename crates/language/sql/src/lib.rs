@@ -39,7 +39,7 @@ pub use generic::{Filling, plan_with_slots};
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows, with_rounded_bounds};
 pub use parameters::Parameters;
 pub use read::{parameter_types, plan_read, plan_selection};
-pub use refinements::without_refinements;
+pub use refinements::Refinement;
 pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
 pub use syntax::{cast, name as folded_name, parameter_position, relation_name};

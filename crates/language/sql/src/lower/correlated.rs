@@ -26,7 +26,7 @@ pub(super) struct Answers {
     pub keys: Vec<Key>,
     /// Whether it reads the exact domain of its keys, with no guard.
     pub has_exact_domain: bool,
-    /// The exact domain that it reads, if any, with the guards that the domain's rows have passed.
+    /// The domain that it reads, if any, with the guards that the domain's rows have passed.
     pub asked_by: Option<(Select, Vec<Expr>)>,
 }
 
@@ -100,7 +100,8 @@ impl Lowering<'_> {
             outputs,
             keys,
             has_exact_domain: is_exact && guards.is_empty(),
-            asked_by: is_exact.then(|| (stored, guards.to_vec())),
+            asked_by: (is_exact || crate::Refinement::SharedFailures.is_on())
+.then(|| (stored, guards.to_vec())),
         })
     }
 
@@ -152,7 +153,7 @@ impl Lowering<'_> {
         Some(keys)
     }
 
-    fn as_key(&self, condition: Expr, columns: &BTreeSet<ColumnId>) -> Option<Key> {
+    pub(super) fn as_key(&self, condition: Expr, columns: &BTreeSet<ColumnId>) -> Option<Key> {
         let is_outer = |expr: &Expr| self.reads([expr]).is_subset(columns);
         let is_inner = |expr: &Expr| self.reads([expr]).is_disjoint(columns);
         let (outer, inner) = if self.needs_lookup(&condition) {

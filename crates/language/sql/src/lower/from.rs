@@ -222,6 +222,18 @@ impl Lowering<'_> {
         Ok(())
     }
 
+    /// Whether `rows` has any.
+    pub(super) fn has_any(&mut self, rows: Plan) -> Expr {
+        let id = self.new_column(Type::Boolean);
+        let exists = Computed {
+            args: Vec::new(),
+            outer: Vec::from_iter(self.outer(&rows, &[])),
+            kind: Computation::Subquery(rows, Quantifier::Exists),
+        };
+        self.computed.insert(id, exists);
+        self.column(id)
+    }
+
     /// A full join is a left join, and the rows on the right that match nothing.
     pub(super) fn full_join(
         &mut self,
@@ -232,16 +244,8 @@ impl Lowering<'_> {
     ) -> Plan {
         let of_right = right.defined();
         let columns = Vec::from_iter(&(&left.defined() | &of_right) & needed);
-        let (matches, is_matched) = (
-            left.clone().filter(on.to_vec()),
-            self.new_column(Type::Boolean),
-        );
-        let exists = Computed {
-            args: Vec::new(),
-            outer: Vec::from_iter(self.outer(&matches, &[])),
-            kind: Computation::Subquery(matches, Quantifier::Exists),
-        };
-        self.computed.insert(is_matched, exists);
+        let matches = self.without_failing(left, on, needed).filter(on.to_vec());
+        let is_matched = self.has_any(matches);
         let alone = |id: &ColumnId| match of_right.contains(id) {
             true => self.column(*id),
             false => null(self.types[id]),
@@ -254,7 +258,7 @@ impl Lowering<'_> {
                 outputs: columns.iter().map(|id| self.column(*id)).collect(),
             },
             Branch {
-                plan: right.clone().filter(vec![not(self.column(is_matched))]),
+                plan: right.clone().filter(vec![not(is_matched)]),
                 outputs: columns.iter().map(alone).collect(),
             },
         ];

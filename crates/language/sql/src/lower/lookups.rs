@@ -48,9 +48,26 @@ impl Lowering<'_> {
         outputs: Vec<Named>,
         lookup: Lookup,
     ) -> Result<Vec<Expr>> {
-        if let Some(total) = self.as_total(&plan) {
-            return self.look_up_total(block, &total, &outputs, lookup);
-        }
+        let total = self.as_total(&plan);
+        let failures = match total.is_some() || lookup.need == Need::Nothing {
+            true => self.failures_of_outer_row(&plan, &outputs),
+            false => Vec::new(),
+        };
+        let values = match total {
+            Some(total) => self.look_up_total(block, &total, &outputs, lookup)?,
+            None => self.look_up_rows(block, plan, outputs, lookup)?,
+        };
+        self.share_failures(block, failures, lookup.guards)?;
+        Ok(values)
+    }
+
+    fn look_up_rows(
+        &mut self,
+        block: &mut Block,
+        plan: Plan,
+        outputs: Vec<Named>,
+        lookup: Lookup,
+    ) -> Result<Vec<Expr>> {
         let is_exact = lookup.is_lazy
             && (self.plan_may_fail(&plan) || outputs.iter().any(|it| self.may_fail(&it.expr)));
         let mut answers = self.decorrelate(block, plan, outputs, is_exact, lookup.guards)?;

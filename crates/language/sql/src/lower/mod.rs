@@ -76,6 +76,8 @@ struct Lowering<'a> {
     tie_breakers: BTreeSet<ColumnId>,
     /// The columns that [number items](item_order).
     positions: BTreeSet<ColumnId>,
+    /// For each window call, what can [fail](failing) on a row anywhere in its SELECT.
+    beside_windows: BTreeMap<ColumnId, Vec<Expr>>,
     /// A relation that the query reads. Rows that come from none are computed beside it.
     anchor: Option<Arc<Stream>>,
     inner: Vec<(Arc<View>, Bound)>,
@@ -130,13 +132,14 @@ pub(crate) fn lower_plan(
         ranks: RankBounds::default(),
         tie_breakers: BTreeSet::new(),
         positions: BTreeSet::new(),
+        beside_windows: BTreeMap::new(),
         anchor: None,
         inner: Vec::new(),
         depth: 0,
         work: 0,
     };
     lowering.order_items(&mut plan, &mut computed);
-    if crate::refinements::are_on() {
+    if crate::Refinement::Guards.is_on() {
         lowering.move_ranges(&mut plan);
     }
     lowering.survey(&plan, &outputs, &computed, &copies)?;

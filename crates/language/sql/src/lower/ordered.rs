@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::block::Select;
 use super::first_rows::partitioned;
-use super::{Lowering, Result, when};
+use super::{Lowering, Result, is_null, when};
 use crate::bind::{AggregateCall, Named};
 use crate::packing::Packing;
 use crate::plan::{FrameBound, Plan, Window, WindowFunction};
@@ -25,11 +25,14 @@ impl Lowering<'_> {
             self.check_unsorted(input, "a LIMIT, DISTINCT ON or window")?;
         }
         refuse_months(&window)?;
-        if crate::refinements::are_on() {
+        if crate::Refinement::Guards.is_on() {
             self.guard_arguments(&mut window);
         }
         let read = self.reads(outputs.iter().map(|it| &it.expr));
-        let mut block = self.block(input, &read | &self.reads(window.expressions()))?;
+        let beside = self.failures_beside(&window);
+        let computed = window.expressions().into_iter().chain(&beside);
+        let mut block = self.block(input, &read | &self.reads(computed))?;
+        let beside = self.values_of(&mut block, &beside)?;
         for expr in window.expressions_mut() {
             *expr = self.value(&mut block, expr)?;
         }
@@ -55,6 +58,7 @@ impl Lowering<'_> {
         {
             *expr = Expr::Column(position_or_push(&mut fields, expr.clone()), expr.ty());
         }
+        fields.extend(beside.into_iter().map(is_null));
         places.extend(
             calls
                 .into_iter()

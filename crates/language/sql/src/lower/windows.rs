@@ -10,7 +10,7 @@ use super::as_of_ranges::is_as_of;
 use super::block::Select;
 use super::failing::{computes, guarded};
 use super::first_rows::Request;
-use super::{Lowering, Result, is_same};
+use super::{Lowering, Result, is_null, is_same};
 use crate::bind::Named;
 use crate::plan::{
     ColumnId, FrameBound, Measure, Plan, Reducer, Window, WindowCall, WindowFunction,
@@ -30,6 +30,7 @@ impl Lowering<'_> {
             windows.push(window.clone());
             input = below;
         }
+        self.survey_windows(input, &windows, &outputs);
         let read = self.reads(outputs.iter().map(|it| &it.expr));
         let bounded = windows.iter().find_map(|window| {
             window.calls.iter().find_map(|(id, call)| {
@@ -59,11 +60,18 @@ impl Lowering<'_> {
             if outputs.iter().any(computes_from_rank) {
                 return self.rows(plan, outputs);
             }
-            return self.first_rows(
-                &stacked(input, &windows, |id| id != rank),
-                outputs,
-                &request,
-            );
+            let (listed, mut outputs) = (outputs.len(), outputs);
+            for other in self.beside_windows.get(&rank).into_iter().flatten() {
+                let own = outputs.iter().map(|it| &it.expr).chain(request.partition);
+                let own = own.chain(request.order.iter().map(|it| &it.expr));
+                if !own.flat_map(Expr::nodes).any(|it| it == other) {
+                    outputs.push(self.named(is_null(other.clone())));
+                }
+            }
+            let others = stacked(input, &windows, |id| id != rank);
+            let mut select = self.first_rows(&others, outputs, &request)?;
+            select.outputs.truncate(listed);
+            return Ok(select);
         }
         for window in &mut windows {
             self.drop_unread_calls(window, &read);
@@ -120,7 +128,7 @@ impl Lowering<'_> {
                     .map(|it| guarded(measure.filter.as_ref(), it.clone())),
             );
         }
-        inputs.retain(|it| crate::refinements::are_on() && self.may_fail(it));
+        inputs.retain(|it| crate::Refinement::Guards.is_on() && self.may_fail(it));
         inputs
     }
 
@@ -131,8 +139,11 @@ impl Lowering<'_> {
         read: &BTreeSet<ColumnId>,
         mut outputs: Vec<Named>,
     ) -> Result<Select> {
-        let needed = read | &self.reads(windows.iter().flat_map(Window::expressions));
-        let mut block = self.block(input, needed)?;
+        let mut beside = self.failures_beside(&windows[0]);
+        beside.retain(|it| windows.iter().all(|own| self.failures_beside(own).contains(it)));
+        let computed = windows.iter().flat_map(Window::expressions).chain(&beside);
+        let mut block = self.block(input, read | &self.reads(computed))?;
+        let beside = self.values_of(&mut block, &beside)?;
         let mut lowered = Vec::new();
         for window in windows {
             let mut keys = self.values_of(&mut block, &window.partition)?;
@@ -151,7 +162,7 @@ impl Lowering<'_> {
         let fallible = lowered
             .iter()
             .map(|(keys, measures)| self.fallible_inputs(keys, measures));
-        let fallible = Vec::from_iter(fallible.flatten());
+        let fallible = Vec::from_iter(fallible.flatten().chain(beside));
         for (window, (keys, measures)) in windows.iter().zip(lowered) {
             let mut groups = Select::bag(
                 rows.clone(),

@@ -114,7 +114,7 @@ impl Planner<'_> {
         )])?;
         let can_fail = |at: &usize| {
             let key = Binder::new(&scope).scalar(&parts.keys[*at].1);
-            crate::refinements::are_on() && key.is_ok_and(|it| it.can_fail())
+            crate::Refinement::Guards.is_on() && key.is_ok_and(|it| it.can_fail())
         };
         let fallible =
             Vec::from_iter((0..parts.keys.len()).filter(|at| self.is_for_view && can_fail(at)));
