@@ -4,4 +4,6 @@
 
 **The cause.** The select list is computed whole, before those.
 
-**The tests.** [`test_known_issues_meanings.py`](../tests/known_issues/test_known_issues_meanings.py), as expected failures. It also shows that `to_jsonb` gives an OID as a number, because an OID has no type of its own.
+**The tests.** [`test_known_issues_meanings.py`](../tests/known_issues/test_known_issues_meanings.py), as expected failures.
+
+**A neighbour, now fixed.** `to_jsonb` gave an OID as a number, because an OID is held as a `BIGINT`. The binder already noted which columns are a `regclass` or the like, and now notes a plain `oid` too.

@@ -15,3 +15,10 @@ or with items that were sorted, and under `on_error = 'skip'` those whose window
 
 **What remains.** The operator must replace the views that are named: nothing does so by itself. The list also has views whose rows are right.
 It lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).
+
+## A stored text changed its meaning
+
+An independent tester (a model) found that a plain view's `ASOF JOIN` became an ordinary join after an upgrade, if 22415ca5 had renamed its table. That release printed `GLOBAL`, the parser's stand-in for `ASOF`, into the stored text, and later ones take the word for an alias.
+
+Such a text is now [respelled as it is read](../crates/language/query/src/stored_text.rs), if its entry has format 26. fed8c1fc wrote that format too, and nothing records which of the two wrote an entry.
+So the text must also look printed: one line, the word in capitals and never used as a name, and an inequality. Giving `GLOBAL` its old meaning in the parser was rejected, since it would change what new statements mean.

@@ -30,8 +30,3 @@ def test_a_read_does_not_fail_on_a_row_that_joins_nothing(cluster):
 def test_a_view_does_not_fail_on_a_column_that_nothing_reads(cluster):
     query = "SELECT id FROM (SELECT id, 1 / (sum(id) - 1) AS unread FROM requests GROUP BY id) r"
     assert as_view(cluster, query, "fail") == [(1,), (2,), (3,)]
-
-
-@known_issue("an OID is held as a BIGINT")
-def test_an_oid_is_a_string_in_json(cluster):
-    assert cluster.sql("SELECT to_jsonb(7::oid)::text") == [('"7"',)]

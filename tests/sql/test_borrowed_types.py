@@ -166,3 +166,10 @@ def test_a_padded_parameter_is_stored_as_before(both):
 def test_a_repeated_parameter_takes_its_type_from_the_whole_select_list(both, item, value, is_described):
     case = f"SELECT {item}, day >= $2 FROM v WHERE at >= $2 ORDER BY k", [value, "2027-01-04 12:00"], None, is_described
     assert printed(both[0], *case) == printed(both[1], *case)
+
+
+def test_an_oid_is_a_string_in_json(both):
+    values = ["7::oid", "7::oid::bigint", "ARRAY[7::oid]", "'t'::regclass", "coalesce(NULL::oid, 7)", "7::oid::text"]
+    queries = [f"SELECT to_jsonb({value})::text, jsonb_build_array({value})::text" for value in values]
+    queries += [f"SELECT jsonb_typeof(to_jsonb({it})) FROM pg_class WHERE relname = 't'" for it in ("oid", "relnatts")]
+    assert differing(both, queries) == []

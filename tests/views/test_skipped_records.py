@@ -61,7 +61,11 @@ def check(cluster: Cluster, query: str, on_error: str, good: str) -> None:
         ("SELECT machine::int + row_number() OVER (ORDER BY id) FROM {} r", GOOD),
         ("SELECT rank() OVER (ORDER BY machine::int), lag(id) OVER (ORDER BY id) FROM {} r", GOOD),
         ("SELECT lag(id) OVER (ORDER BY id), rank() OVER (ORDER BY machine::int) FROM {} r", GOOD),
-        ("SELECT * FROM (SELECT machine::int + rank() OVER w, rank() OVER w AS n FROM {} r WINDOW w AS (ORDER BY id)) r WHERE n < 4", GOOD),
+        (
+            "SELECT * FROM (SELECT machine::int + rank() OVER w, rank() OVER w AS n "
+            "FROM {} r WINDOW w AS (ORDER BY id)) r WHERE n < 4",
+            GOOD,
+        ),
     ],
 )
 def test_a_skipped_record_is_left_out_of_the_whole_view(cluster: Cluster, query: str, good: str) -> None:

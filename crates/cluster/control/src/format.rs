@@ -16,6 +16,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize, de::DeserializeOwned};
+use skewproof_query::stored_text::reading_format;
 
 /// The format of control entries. Raise it, once between two releases, when anything is stored that the
 /// earlier one would misread. That one then stops at the first such entry.
@@ -57,7 +58,7 @@ impl StoredFormat {
         let mut decoder = rmp_serde::Deserializer::from_read_ref(body);
         // The compiler bounds an expression's depth, and whatever it accepts must be read back.
         decoder.set_max_depth(u16::MAX.into());
-        T::deserialize(&mut decoder).map_err(malformed)
+        reading_format(bytes[0], || T::deserialize(&mut decoder)).map_err(malformed)
     }
 
     /// The number of the format that `bytes` have, if that needs a migration.

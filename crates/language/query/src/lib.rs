@@ -26,6 +26,7 @@ mod selection;
 mod shared;
 mod soundness;
 mod spelling;
+pub mod stored_text;
 mod stream;
 mod table;
 mod template;

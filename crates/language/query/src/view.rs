@@ -21,6 +21,7 @@ pub struct View {
     /// Lower case, unless it was quoted.
     pub name: String,
     /// The statement that created it. An inner view has none.
+    #[serde(deserialize_with = "crate::stored_text::deserialize")]
     pub sql: String,
     /// What else that statement made or used, if anything.
     pub lowered: Option<Lowered>,

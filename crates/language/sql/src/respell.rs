@@ -86,14 +86,6 @@ fn mark_as_of_joins(tokens: &mut [TokenWithSpan]) {
     }
 }
 
-/// A printed tree, with each `ASOF JOIN` spelled as it was written.
-pub(crate) fn unmarked(printed: String) -> String {
-    let kinds = ["JOIN", "INNER JOIN", "LEFT JOIN", "LEFT OUTER JOIN"];
-    kinds.iter().fold(printed, |text, kind| {
-        text.replace(&format!(" GLOBAL {kind} "), &format!(" ASOF {kind} "))
-    })
-}
-
 struct Edits<'a> {
     tokens: &'a [TokenWithSpan],
     /// For each token, where the next one starts that is not within its brackets.

@@ -74,7 +74,8 @@ impl CatalogTable {
 
     /// The type of id in a column, if that is printed as a name.
     pub fn id_type(&self, column: usize) -> Option<&'static str> {
-        self.written_type(column).filter(|ty| ty.starts_with("reg"))
+        self.written_type(column)
+            .filter(|ty| ty.starts_with("reg") || ty.starts_with("oid") && *ty != "oidvector")
     }
 
     fn written_type(&self, column: usize) -> Option<&'static str> {

@@ -15,6 +15,7 @@ pub struct PlainView {
     /// Lower case, unless it was quoted.
     pub name: String,
     /// The statement that created it.
+    #[serde(deserialize_with = "crate::stored_text::deserialize")]
     pub sql: String,
     /// What a reader sees.
     pub columns: Vec<Column>,

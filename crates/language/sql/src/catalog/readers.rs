@@ -109,7 +109,7 @@ pub(super) fn plain_text(
 
 /// The text of a query, provided that it parses to the same query again.
 fn printed(query: &ast::Query) -> Result<String, SqlError> {
-    let text = crate::respell::unmarked(query.to_string());
+    let text = skewproof_query::stored_text::with_as_of_joins(query.to_string());
     match crate::tokens::query(&text) {
         Ok(again) if again == *query => Ok(text),
         Err(error) if error.code == SqlError::too_complex().code => Err(error),

@@ -101,7 +101,7 @@ impl Lowering<'_> {
             keys,
             has_exact_domain: is_exact && guards.is_empty(),
             asked_by: (is_exact || crate::Refinement::SharedFailures.is_on())
-.then(|| (stored, guards.to_vec())),
+                .then(|| (stored, guards.to_vec())),
         })
     }
 

@@ -64,7 +64,10 @@ impl Lowering<'_> {
         };
         let of_conditions = |rows: &dyn Fn(Vec<Expr>) -> Plan, conditions: &[Expr]| {
             let (mut others, mut parts) = (Vec::new(), Vec::new());
-            for condition in conditions.iter().flat_map(|it| it.clone().flatten(Operator::And)) {
+            for condition in conditions
+                .iter()
+                .flat_map(|it| it.clone().flatten(Operator::And))
+            {
                 let own = self.fallible_parts(&condition, &outer);
                 match own.is_empty() || self.as_key(condition.clone(), &outer).is_some() {
                     true => others.push(condition),
@@ -73,7 +76,8 @@ impl Lowering<'_> {
             }
             computes(parts).map(|test| (rows(others), test))
         };
-        let mut found = Vec::from_iter(of_values(plan, outputs.iter().map(|it| &it.expr).collect()));
+        let mut found =
+            Vec::from_iter(of_values(plan, outputs.iter().map(|it| &it.expr).collect()));
         for node in plan.nodes() {
             found.extend(match node {
                 Plan::Filter { input, conditions } => {
@@ -121,7 +125,9 @@ impl Lowering<'_> {
         let guard = Expr::connect(Operator::And, guards.to_vec());
         for condition in conditions {
             let lowered = self.lower(block, &block.inline(&condition)?, Place::Value, guards)?;
-            block.conditions.extend(computes([guarded(guard.as_ref(), lowered)]));
+            block
+                .conditions
+                .extend(computes([guarded(guard.as_ref(), lowered)]));
         }
         Ok(())
     }
@@ -158,7 +164,11 @@ impl Lowering<'_> {
     /// Notes what the `windows` and `outputs` of one SELECT compute from each row of its `input`.
     pub(super) fn survey_windows(&mut self, input: &Plan, windows: &[Window], outputs: &[Named]) {
         let calls = Vec::from_iter(windows.iter().flat_map(|it| &it.calls));
-        if !SharedFailures.is_on() || calls.iter().any(|it| self.beside_windows.contains_key(&it.0)) {
+        if !SharedFailures.is_on()
+            || calls
+                .iter()
+                .any(|it| self.beside_windows.contains_key(&it.0))
+        {
             return;
         }
         let mut values = Vec::from_iter(outputs.iter().map(|it| it.expr.clone()));
@@ -178,7 +188,10 @@ impl Lowering<'_> {
             }
         }
         let (columns, mut parts) = (input.defined(), Vec::new());
-        for part in values.iter().flat_map(|it| self.fallible_parts(it, &columns)) {
+        for part in values
+            .iter()
+            .flat_map(|it| self.fallible_parts(it, &columns))
+        {
             position_or_push(&mut parts, part);
         }
         (self.beside_windows).extend(calls.iter().map(|it| (it.0, parts.clone())));
@@ -188,7 +201,13 @@ impl Lowering<'_> {
     pub(super) fn failures_beside(&self, window: &Window) -> Vec<Expr> {
         let noted = (window.calls.iter()).find_map(|(id, _)| self.beside_windows.get(id));
         let is_own = |it: &&Expr| window.expressions().into_iter().any(|own| own == *it);
-        Vec::from_iter(noted.into_iter().flatten().filter(|it| !is_own(it)).cloned())
+        Vec::from_iter(
+            noted
+                .into_iter()
+                .flatten()
+                .filter(|it| !is_own(it))
+                .cloned(),
+        )
     }
 
     /// What can fail in `answers` for a row of their `domain` alone, written over the `keys` of an answer.

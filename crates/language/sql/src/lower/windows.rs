@@ -60,18 +60,8 @@ impl Lowering<'_> {
             if outputs.iter().any(computes_from_rank) {
                 return self.rows(plan, outputs);
             }
-            let (listed, mut outputs) = (outputs.len(), outputs);
-            for other in self.beside_windows.get(&rank).into_iter().flatten() {
-                let own = outputs.iter().map(|it| &it.expr).chain(request.partition);
-                let own = own.chain(request.order.iter().map(|it| &it.expr));
-                if !own.flat_map(Expr::nodes).any(|it| it == other) {
-                    outputs.push(self.named(is_null(other.clone())));
-                }
-            }
             let others = stacked(input, &windows, |id| id != rank);
-            let mut select = self.first_rows(&others, outputs, &request)?;
-            select.outputs.truncate(listed);
-            return Ok(select);
+            return self.bounded_rank(&others, outputs, rank, &request);
         }
         for window in &mut windows {
             self.drop_unread_calls(window, &read);
@@ -108,6 +98,27 @@ impl Lowering<'_> {
         )
     }
 
+    /// The first rows, among those that fail nowhere in their SELECT.
+    fn bounded_rank(
+        &mut self,
+        input: &Plan,
+        mut outputs: Vec<Named>,
+        rank: ColumnId,
+        request: &Request,
+    ) -> Result<Select> {
+        let listed = outputs.len();
+        for other in self.beside_windows.get(&rank).into_iter().flatten() {
+            let own = outputs.iter().map(|it| &it.expr).chain(request.partition);
+            let own = own.chain(request.order.iter().map(|it| &it.expr));
+            if !own.flat_map(Expr::nodes).any(|it| it == other) {
+                outputs.push(self.named(is_null(other.clone())));
+            }
+        }
+        let mut select = self.first_rows(input, outputs, request)?;
+        select.outputs.truncate(listed);
+        Ok(select)
+    }
+
     fn drop_unread_calls(&self, window: &mut Window, read: &BTreeSet<ColumnId>) {
         let is_read = window.calls.iter().any(|(id, _)| read.contains(id));
         // Tied right rows are sorted by what is taken from them, so each copy must take the same.
@@ -140,7 +151,11 @@ impl Lowering<'_> {
         mut outputs: Vec<Named>,
     ) -> Result<Select> {
         let mut beside = self.failures_beside(&windows[0]);
-        beside.retain(|it| windows.iter().all(|own| self.failures_beside(own).contains(it)));
+        beside.retain(|it| {
+            windows
+                .iter()
+                .all(|own| self.failures_beside(own).contains(it))
+        });
         let computed = windows.iter().flat_map(Window::expressions).chain(&beside);
         let mut block = self.block(input, read | &self.reads(computed))?;
         let beside = self.values_of(&mut block, &beside)?;

@@ -11,17 +11,32 @@ use sqlparser::ast;
 
 use super::Planner;
 use crate::bind::term::Term;
+use crate::expr::Spelled;
 use crate::plan::ColumnId;
-use crate::{ArrayFunction, Element, Expr, Operator, SqlError, TextFunction, Type, Value, syntax};
+use crate::{
+    ArrayFunction, Element, Expr, JsonFunction, Operator, SqlError, TextFunction, Type, Value,
+    syntax,
+};
 
 /// What an id, or each id in an array, refers to.
 #[derive(Clone, PartialEq)]
 pub(super) enum Kind {
     /// The objects of the type with this name.
     Of(Rc<str>),
-    /// Ids of several types, or ids and numbers. PostgreSQL's choice among those depends on whether
-    /// a number is an `oid`, which is not known here, so it cannot be printed.
+    /// A plain `oid`, which is printed as its number. In JSON that is a string.
+    Oid,
+    /// Ids of several types, or named ids and numbers. Which type PostgreSQL chooses among those is
+    /// not worked out here, so it cannot be printed.
     Mixed,
+}
+
+impl Kind {
+    fn named(ty: &str) -> Self {
+        match ty {
+            "oid" | "oid[]" => Self::Oid,
+            _ => Self::Of(ty.into()),
+        }
+    }
 }
 
 impl Planner<'_> {
@@ -43,7 +58,7 @@ impl Planner<'_> {
     pub(super) fn note_kinds(&mut self, table: &str, columns: &[ColumnId]) {
         for (index, id) in columns.iter().enumerate() {
             let ty = self.environment.id_type(table, index);
-            self.kinds.extend(ty.map(|ty| (*id, Kind::Of(ty.into()))));
+            self.kinds.extend(ty.map(|ty| (*id, Kind::named(ty))));
         }
     }
 
@@ -73,12 +88,13 @@ impl Planner<'_> {
     fn common_kind<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Option<Kind> {
         let values = values.into_iter();
         let values = values.filter(|value| !matches!(value, Expr::Literal(Value::Null, _)));
-        let mut kinds = values.map(|value| self.kind(value));
-        let first = kinds.next()?;
-        match kinds.all(|kind| kind == first) {
-            true => first,
-            false => Some(Kind::Mixed),
-        }
+        let kinds = values.map(|value| self.kind(value));
+        let common = kinds.reduce(|one, other| match (one, other) {
+            (one, other) if one == other => one,
+            (None | Some(Kind::Oid), None | Some(Kind::Oid)) => Some(Kind::Oid),
+            _ => Some(Kind::Mixed),
+        });
+        common.flatten()
     }
 
     /// The type of id that the host's function `name` gives, if it gives one.
@@ -86,14 +102,15 @@ impl Planner<'_> {
         let Some(ty) = name.strip_prefix("::").or(name.strip_prefix("to_")) else {
             return Ok(None);
         };
-        let is_printed = !self.overloads(&format!("::{ty}::text"))?.is_empty();
-        Ok(is_printed.then(|| Kind::Of(ty.into())))
+        let kind = Kind::named(ty);
+        let is_id = kind == Kind::Oid || !self.overloads(&format!("::{ty}::text"))?.is_empty();
+        Ok(is_id.then_some(kind))
     }
 
     /// `expr` itself or, if it is an id or an array of them, their names.
     pub(super) fn printed(&mut self, expr: Expr) -> Result<Expr, SqlError> {
         let ty = match self.kind(&expr) {
-            None => return Ok(expr),
+            None | Some(Kind::Oid) => return Ok(expr),
             Some(Kind::Of(ty)) => ty,
             Some(Kind::Mixed) => {
                 return Err(SqlError::unsupported(
@@ -107,8 +124,8 @@ impl Planner<'_> {
 
     /// A quoted constant beside an id is read as a BIGINT, where PostgreSQL may look it up as a name.
     pub(super) fn about_ids(&self, error: SqlError) -> SqlError {
-        if self.kinds.is_empty() || error.code != "22P02" || !error.message.contains("type bigint")
-        {
+        let has_names = self.kinds.values().any(|it| *it != Kind::Oid);
+        if !has_names || error.code != "22P02" || !error.message.contains("type bigint") {
             return error;
         }
         SqlError::unsupported(format_args!(
@@ -149,6 +166,13 @@ impl Planner<'_> {
     fn with_names(&mut self, expr: Expr) -> Result<Expr, SqlError> {
         let Expr::Call(operator, args, ty) = expr else {
             return Ok(expr);
+        };
+        let is_of_id = |it: &Expr| matches!(it, Expr::Call(Operator::Cast, ids, _) if self.kind(&ids[0]).is_some());
+        let operator = match operator {
+            Operator::Json(JsonFunction::From(Spelled::Bare)) if is_of_id(&args[0]) => {
+                Operator::Json(JsonFunction::From(Spelled::String))
+            }
+            other => other,
         };
         let prints = match operator {
             Operator::Cast => ty.is_string() || ty == Type::Array(Element::Text),
