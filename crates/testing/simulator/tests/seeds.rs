@@ -1,4 +1,4 @@
-//! A fixed set of seeds for each scenario.
+//! A fixed set of seeds for each scenario, and some that have never been run.
 
 mod support;
 
@@ -152,8 +152,10 @@ fn every_version_is_exact_while_views_move_to_and_from_shared_views() {
 }
 
 #[test]
-fn promises_hold_under_further_seeds() {
-    run(Scenario::Faults, 360..460);
+fn promises_hold_under_fresh_seeds() {
+    let first = u64::from(rand::random::<u32>()) << 8;
+    println!("the fresh seeds start at {first}");
+    run(Scenario::Faults, first..first + 100);
 }
 
 #[test]
