@@ -7,7 +7,7 @@
 | Clippy and the simulator ran at the lowest priority, yet had to finish. | They have the usual priority, and run beside the build. The simulator starts once its program is linked, while DataFusion's last crates leave most cores idle. |
 | A stall of 1.5 s evicted a worker, and one of 3 s had input refused, in tests about SQL. | `SKEWPROOF_GRACE_SECONDS` lengthens the limits of suspicion, eviction, quarantine, takeover, lag and admission. Only the modules in `tests/faultless.txt` get it. |
 | All end-to-end tests waited for the fault scenarios, which need the disk. | The listed modules have their folders in memory, and run beside the scenarios. |
-| A hundred fresh seeds could refuse an innocent change. | A hundred more fixed ones take their place. CONTRIBUTING.md has the command for fresh ones. |
+| A hundred fresh seeds could refuse an innocent change. | Fixed ones took their place, and were withdrawn: a tester (a model) judged that less strict, since the suite no longer explored. |
 | Two planted bugs no longer applied, and nothing said so. | They are planted again, and lint checks that all apply. |
 
 ## What was decided against
