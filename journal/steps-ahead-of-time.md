@@ -32,7 +32,16 @@ This is one cell at a production worker's rate, in CPU time on a busy host, with
 | Without a shadow | 2,800 ms | 2.9 s |
 | With one | 36 ms | 3.7 s |
 
-That leaves out the input that is joined twice, and the opening of subscriptions. A cluster with one worker of 600 MiB and a two-hour range was exact through a step, on a host too busy to time it.
+That leaves out the input that is joined twice, and the opening of subscriptions. So here is a cluster of two workers of 300 MiB, with both main views and 40 dashboards. Each run was exact. They are single runs at different times, and the second is a debug build on a less busy host.
+
+    bench --feed lifecycle --view both --critical --rate 10000 --shrink 200 --range 1h --head-start 66m --panel-limit 50 ...
+
+| | The p99 of the second after the step | The longest pause between versions |
+|---|---|---|
+| The last release | 2,607 ms | 2,577 ms |
+| With shadows | 967 ms | 877 ms |
+
+All four shadows were ready in time, so the rest is presumably the opening of subscriptions. That has not been profiled. In a third run, [a far smaller budget](resident-memory.md#how-hard-to-press) left the cells too little for their busy rows once it was halved. Two shadows were late, and the step took 9.9 s, at a load average of up to 490.
 
 ## What had to be settled
 
@@ -44,7 +53,7 @@ That leaves out the input that is joined twice, and the opening of subscriptions
 
 ## What remains
 
-- A view that other views read gets no shadow. They ask what has changed between two versions by id, and ids mean nothing across two cells.
+- A view that other views read gets no shadow. They ask what has changed between two versions by id, and ids mean nothing across two cells. A tester found that this includes kept reads, so one polled aggregate is enough.
 - So does a cell that cannot be attached: one with a bounded rank, or with counts beyond 128 bits.
 - Hot rows that leave are still expired in the step's version, unless a shadow is made for frozen ones.
 

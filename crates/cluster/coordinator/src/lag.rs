@@ -18,6 +18,7 @@ use crate::narrowing::{self, Signs};
 use crate::overflows::Remedy;
 use crate::placement::CellCounts;
 use crate::retries::Retries;
+use crate::slowed::Slowed;
 use crate::stuck_sharing::{self, StuckSharing};
 use crate::suspects::Suspects;
 use crate::{Policy, held_input, old_versions};
@@ -44,6 +45,7 @@ struct Reported<'a> {
     rows_received: u64,
     stored_rows: u64,
     compared_rows: u64,
+    has_frozen_rows: bool,
     setback: Option<(Setback, &'a str)>,
     /// The oldest version whose deferred rows a worker awaits, and the oldest that a router has.
     awaited: Option<Version>,
@@ -110,6 +112,7 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
             sum.rows_received = sum.rows_received.saturating_add(work.records);
             sum.stored_rows = sum.stored_rows.saturating_add(work.stored_rows);
             sum.compared_rows = sum.compared_rows.saturating_add(work.compared_rows);
+            sum.has_frozen_rows |= work.frozen_bytes > 0;
             if work.cells > 0 {
                 lower(&mut sum.version, work.version);
             }
@@ -196,6 +199,7 @@ pub struct LagMonitor {
     in_grace: BTreeSet<ViewId>,
     stuck_sharing: StuckSharing,
     catching_up: CatchingUp,
+    slowed: Slowed,
     retries: Retries,
     /// When each of these views was last slow enough to hold up its readers.
     slow_at: BTreeMap<ViewId, Duration>,
@@ -271,6 +275,7 @@ impl LagMonitor {
         self.in_grace.clear();
         (self.slow_at).retain(|_, at| liveness.now < *at + timing::LAGGING_AFTER);
         self.catching_up.forget_dropped(&state.layout);
+        self.slowed.forget_others(state);
         self.lost_rows.begin_review(state);
         let gathered = gather(state, liveness);
         let stored_rows =
@@ -289,10 +294,7 @@ impl LagMonitor {
                 continue;
             }
             let (mut has_lost_rows, mut is_overdue) = (false, false);
-            let before = chances.get(&id).copied().unwrap_or_default();
-            let chance = chance(state, view, &reported, before, fed);
-            self.chances
-                .extend((!chance.is_zero()).then_some((id, chance)));
+            let chance = self.note_chance(state, view, &reported, chances.get(&id), fed);
             let patience = patience(state, policy, view, &reported) * self.retries.patience(id);
             if reported.waited.0 > patience {
                 let since = *overdue.get(&id).unwrap_or(&liveness.now);
@@ -332,6 +334,23 @@ impl LagMonitor {
         changes.extend(self.release(state, &scarce, liveness.now));
         changes.extend(held_input::changes(state, policy.hold_input_bytes));
         changes
+    }
+
+    /// Brings the [`chance`] that `view` had `before` up to date. That of a view which is only [slowed](Slowed) starts again.
+    fn note_chance(
+        &mut self,
+        state: &ControlState,
+        view: &Deployment,
+        reported: &Reported,
+        before: Option<&Duration>,
+        fed: Duration,
+    ) -> Duration {
+        let applied = reported.version.filter(|_| reported.has_frozen_rows);
+        let is_gaining = applied.is_some_and(|it| self.slowed.is_gaining(state, view, it));
+        let before = before.copied().filter(|_| !is_gaining).unwrap_or_default();
+        let chance = chance(state, view, reported, before, fed);
+        (self.chances).extend((!chance.is_zero()).then_some((view.view.id, chance)));
+        chance
     }
 
     /// Adds the changes that narrow `view`, give it up for its members' own cells, or resync it. Returns

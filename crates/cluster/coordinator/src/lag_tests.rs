@@ -51,9 +51,19 @@ fn fate(was_detached: bool, heard: impl Fn(u64) -> (bool, Option<Version>)) -> &
 }
 
 fn fate_in(
+    state: ControlState,
+    was_detached: bool,
+    heard: impl Fn(u64) -> (bool, Option<Version>),
+) -> &'static str {
+    fate_by_work(state, was_detached, heard, |_| ViewWork::default())
+}
+
+/// `work` gives the rest of the worker's report at each review.
+fn fate_by_work(
     mut state: ControlState,
     was_detached: bool,
     heard: impl Fn(u64) -> (bool, Option<Version>),
+    work: impl Fn(u64) -> ViewWork,
 ) -> &'static str {
     let view = state.catalog.view("v").expect("it was defined").id;
     if was_detached {
@@ -76,7 +86,7 @@ fn fate_in(
             cells: 1,
             waited: policy.suspend_after + liveness.now,
             awaited: awaits_rows.then_some(1),
-            ..ViewWork::default()
+            ..work(beat)
         };
         let of_worker = NodeReport {
             member: Some(1),
@@ -119,6 +129,25 @@ fn rows_that_were_lost_with_a_router_never_suspend_a_view() {
     let mut state = cluster();
     Arc::make_mut(&mut state.layout).assignment = vec![Some(node(Role::Router))];
     assert_eq!(fate_in(state, true, |_| (true, None)), "rebuilt");
+}
+
+#[test]
+fn a_view_with_frozen_rows_is_left_to_work_off_a_backlog_that_cannot_grow() {
+    let fate = |is_refused, frozen_bytes, gains: bool| {
+        let work = |beat| ViewWork {
+            version: if gains { beat } else { 0 },
+            frozen_bytes,
+            ..ViewWork::default()
+        };
+        fate_by_work(cluster(), is_refused, |_| (false, None), work)
+    };
+    assert_eq!(fate(true, 1, true), "left behind");
+    let others = [
+        fate(false, 1, true),
+        fate(true, 0, true),
+        fate(true, 1, false),
+    ];
+    assert_eq!(others, ["suspended"; 3]);
 }
 
 #[test]

@@ -55,6 +55,7 @@ mod retries;
 mod room;
 mod routers;
 mod slow_routers;
+mod slowed;
 mod snapshots;
 mod space;
 mod starvation;

@@ -221,6 +221,17 @@ impl Cells {
         (self.cells.values_mut()).for_each(|it| it.allowance.clone_from(&allowance));
     }
 
+    /// The memory that the cells' newest rows take, and that together with the rest which is no
+    /// [overhead](crate::headroom): their free rows, and the pinned versions, which are let go if they do not fit.
+    pub fn hot_and_counted_bytes(&self) -> (u64, u64) {
+        let (mut hot, mut rest) = (0, 0);
+        for cell in self.cells.values() {
+            hot += cell.hot_bytes;
+            rest += cell.spare_bytes + cell.pins.iter().map(|(_, bytes)| bytes).sum::<usize>();
+        }
+        (hot as u64, (hot + rest) as u64)
+    }
+
     /// Brings some reported `views` up to date with what repartitions would cost cells that have frozen rows.
     pub fn report_repartitions(&mut self, views: &mut [ViewWork]) {
         for hosted in self.cells.values_mut().filter(|it| it.frozen.rows > 0) {

@@ -8,7 +8,8 @@
 pub struct Limits {
     /// At this size in memory, a view is suspended or, if none can be, the large ones' input is refused.
     pub memory: Option<u64>,
-    /// Rows freeze to keep the cells' memory under this. By default it is three quarters of `memory`.
+    /// Rows freeze to keep the cells' memory under this. By default it is three quarters of `memory`, or less
+    /// if the process needs more headroom.
     pub hot: Option<u64>,
     /// No more rows freeze once the segments are this large.
     pub frozen: Option<u64>,

@@ -507,6 +507,8 @@ impl Hosted {
             return Ok(None);
         };
         let derived = self.derived.take(version);
+        // A cell that is behind keeps only what readers still need, as it would if it had kept up.
+        let newest = self.queue[self.queue.len() - 1].cut.clone();
         self.add(0, derived)?;
         let (Some(next), Some(mut contents)) = (self.queue.front_mut(), self.contents.take())
         else {
@@ -559,7 +561,7 @@ impl Hosted {
             let done = apply(
                 cell,
                 (from, is_urgent, may_reseal),
-                cut,
+                (cut, &newest.hold),
                 &sections,
                 &gained,
                 resync,
@@ -717,11 +719,11 @@ impl Hosted {
     }
 }
 
-/// Applies one version to a cell that answers reads from version `from` onwards.
+/// Applies one version to a cell that answers reads from version `from` onwards. It then keeps the versions in `hold`.
 fn apply(
     cell: &mut Cell,
     (from, is_urgent, may_reseal): (Version, bool, bool),
-    cut: Rc<CutInfo>,
+    (cut, hold): (Rc<CutInfo>, &Hold),
     sections: &[Section],
     gained: &[Repartition],
     resync: Option<Box<Resync>>,
@@ -749,8 +751,8 @@ fn apply(
     let rows = insert_sections(cell, sections)?;
     freeze(cell);
     cell.seal(cut.version);
-    let pinned = &Vec::from_iter(cut.hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
-    let held_from = cut.hold.start_for(view);
+    let pinned = &Vec::from_iter(hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
+    let held_from = hold.start_for(view);
     cell.retain(held_from.max(baseline).min(cut.version), pinned);
     let bytes = sections.iter().map(|section| section.rows.len()).sum();
     Ok(Done::Version { cut, rows, bytes })
@@ -826,6 +828,30 @@ mod tests {
             hosted.forget_idle_readers(start + 10 * timing::READER_LIFETIME);
             assert_eq!(hosted.readers.len(), pinned.len());
         }
+    }
+
+    #[test]
+    fn a_cell_that_is_behind_keeps_only_the_versions_that_are_still_held() {
+        let mut hosted = hosted();
+        for (version, from, pinned) in [(1, 0, None), (2, 0, None), (3, 0, None), (4, 4, Some(1))] {
+            let cut = Rc::new(CutInfo {
+                version,
+                time_micros: 0,
+                hold: Hold {
+                    from,
+                    pinned: Vec::from_iter(pinned),
+                    ..Hold::default()
+                },
+                checkpoint_attempt: None,
+            });
+            (hosted.receive(cut, Vec::new(), Vec::new(), Instant::now())).unwrap();
+        }
+        (0..3).for_each(|_| assert!(hosted.run(Input::Version, || true).unwrap().is_some()));
+        let (cell, _) = hosted.idle().unwrap();
+        assert_eq!(
+            [1, 2, 3].map(|it| cell.at(it).is_some()),
+            [true, false, true]
+        );
     }
 
     #[test]

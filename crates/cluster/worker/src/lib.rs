@@ -22,6 +22,7 @@ mod changes;
 mod derived;
 mod freezing;
 mod gate;
+mod headroom;
 mod hosted;
 mod limits;
 mod reads;
@@ -57,6 +58,7 @@ use crate::cells::Cells;
 use crate::changes::Changes;
 pub use crate::freezing::Limits;
 use crate::gate::{Gate, MAX_DUE_READS};
+use crate::headroom::{Headroom, Tenant};
 use crate::hosted::{CutInfo, Done};
 use crate::reads::Reads;
 use crate::schedule::{Kind, Schedule};
@@ -84,6 +86,7 @@ pub async fn run(
         background: Background::new(endpoint.clone(), store),
         endpoint,
         limits,
+        headroom: (limits.hot.is_none()).then(|| (Tenant::new(), Headroom::default())),
         layout: Arc::default(),
         patched: Patched::new(&Layout::default()),
         member: None,
@@ -145,6 +148,8 @@ pub async fn run(
 struct Worker {
     endpoint: Endpoint,
     limits: Limits,
+    /// Present if [`Limits::hot`] was not given, and so is found by measuring.
+    headroom: Option<(Tenant, Headroom)>,
     layout: Arc<Layout>,
     /// The newest layout that has arrived, still encoded, to which the leader's patches are applied.
     patched: Patched,
@@ -586,6 +591,17 @@ impl Worker {
         limits::large(kept.collect(), limit).map(explain).collect()
     }
 
+    /// Sets the cells' budget by what the process holds. They must just have been measured.
+    fn leave_headroom(&mut self) {
+        if let Some(((tenant, headroom), limit)) = self.headroom.as_mut().zip(self.limits.memory) {
+            let (hot, counted) = self.cells.hot_and_counted_bytes();
+            let overhead = tenant.overhead(self.endpoint.host().usage().memory_bytes, counted);
+            let budget = headroom.budget(limit, (hot, overhead), timing::HEARTBEAT_INTERVAL);
+            tracing::trace!(target: "headroom", hot, counted, overhead, budget);
+            self.limits.hot = Some(budget);
+        }
+    }
+
     fn tick(&mut self) {
         let now = Instant::now();
         // A caller's inquiries cannot have been read during one long task.
@@ -620,6 +636,7 @@ impl Worker {
             (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
         }
         let views = (self.cells).review(self.limits.memory, self.endpoint.host().now());
+        self.leave_headroom();
         (self.cells).share_memory(self.limits, self.background.shelf());
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();
         let held = self.held_bytes(&views);
