@@ -15,7 +15,7 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, MissedTickBehavior, interval_at, sleep};
 
-use super::crowd::CrowdOptions;
+use super::Args;
 use super::digest::Digest;
 use super::paced;
 use super::questions::{Kind, Question};
@@ -78,14 +78,16 @@ pub struct Dashboards {
 }
 
 impl Dashboards {
-    /// An eighth of `count` poll. Several views share them equally, and the crowd too.
-    pub fn open(trial: &Arc<Trial>, count: usize, crowd: CrowdOptions) -> Result<Self> {
+    /// An eighth of them poll. Several views share them equally, and the crowd too.
+    pub fn open(trial: &Arc<Trial>, args: &Args) -> Result<Self> {
+        let (count, crowd) = (args.dashboards as usize, args.crowd);
         let mut random = SmallRng::seed_from_u64(trial.feed.settings().seed);
         let mut question = |number: usize| {
             let shape = trial.shapes[number % trial.shapes.len()];
             let keys = shape.draw_keys(&trial.feed, trial.warm_up, &mut random);
             (
-                Question::new(shape, number / trial.shapes.len(), keys),
+                Question::new(shape, number / trial.shapes.len(), keys)
+                    .limited_to(args.panel_limit),
                 shape.single_row(keys),
             )
         };

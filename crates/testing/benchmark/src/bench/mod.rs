@@ -91,6 +91,9 @@ pub struct Args {
     /// How many dashboards to open.
     #[arg(long, default_value_t = 400, value_parser = clap::value_parser!(u32).range(16..))]
     dashboards: u32,
+    /// Have the dashboards of a machine show only this many of its best rows. Otherwise they show all, which are ever more as the views age.
+    #[arg(long, value_name = "ROWS", value_parser = clap::value_parser!(u32).range(1..))]
+    panel_limit: Option<u32>,
     #[command(flatten)]
     crowd: crowd::CrowdOptions,
     /// How many sinks send to a web server in this process. Up to four page all the time, and the others are quiet.

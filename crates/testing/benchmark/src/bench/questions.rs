@@ -99,6 +99,8 @@ pub struct Question {
     keys: Keys,
     /// Picks one of the rankings, or of the hot jobs.
     choice: usize,
+    /// How many of one key's rows it shows, if not all.
+    limit: Option<u32>,
 }
 
 /// The grouping keys of one record.
@@ -122,7 +124,13 @@ impl Question {
             kind,
             keys,
             choice: number,
+            limit: None,
         }
+    }
+
+    /// The same, but one that watches a key shows only that many of its best rows.
+    pub fn limited_to(self, limit: Option<u32>) -> Self {
+        Self { limit, ..self }
     }
 
     /// The query at this time: those who watch the hot job follow it when it changes.
@@ -135,7 +143,13 @@ impl Question {
             ..
         } = self.shape;
         match self.kind {
-            Kind::OneKey => self.shape.rows_of(self.keys.first),
+            Kind::OneKey => {
+                let order = |(limit, second)| {
+                    format!(" ORDER BY {} DESC, {second} LIMIT {limit}", rankings[0])
+                };
+                let order = self.limit.zip(*second_key).map(order);
+                self.shape.rows_of(self.keys.first) + &order.unwrap_or_default()
+            }
             Kind::JobTop => self.shape.top_of(self.keys.second),
             Kind::HotJobTop => {
                 let hot = feed.hot_keys(micros);

@@ -35,6 +35,8 @@ use super::{Args, head_start, setup};
 const READ_AT: [u64; 3] = [28, 53, 78];
 const RECONNECT_AT: u64 = 65;
 const PATIENCE: Duration = Duration::from_secs(90);
+/// A check reads more of older views, so it may take longer by one part in this many of the head start.
+const HEAD_START_A_PATIENCE: u32 = 50;
 const QUIET: Duration = Duration::from_secs(5);
 const PAUSE: Duration = Duration::from_millis(100);
 /// `matches` cannot overflow a BIGINT in this time, even at ten times the rate.
@@ -197,7 +199,7 @@ impl Trial {
         self.producers.preload().await?;
         self.await_visible(&self.scheduled(self.feed.settings().live_from))
             .await?;
-        let dashboards = Dashboards::open(self, args.dashboards as usize, args.crowd)?;
+        let dashboards = Dashboards::open(self, args)?;
         until("the dashboards did not open", || dashboards.have_reached(0)).await?;
         let engineers = Engineers::start(self);
         engineers
@@ -470,7 +472,8 @@ impl Trial {
                 }
             }
         };
-        timeout(PATIENCE, attempts)
+        let head_start = Duration::from_micros(self.feed.settings().live_from);
+        timeout(PATIENCE + head_start / HEAD_START_A_PATIENCE, attempts)
             .await
             .context("the cluster does not answer reads")
     }
