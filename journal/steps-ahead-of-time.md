@@ -32,7 +32,7 @@ This is one cell at a production worker's rate, in CPU time on a busy host, with
 | Without a shadow | 2,800 ms | 2.9 s |
 | With one | 36 ms | 3.7 s |
 
-That leaves out the input that is joined twice, and the opening of subscriptions. So here is a cluster of two workers of 300 MiB, with both main views and 40 dashboards. Each run was exact. They are single runs at different times, and the second is a debug build on a less busy host.
+That leaves out the input that is joined twice, and the opening of subscriptions. So here is a cluster of two workers of 300 MiB, with both main views and 40 dashboards. Each run was exact. They are single runs of debug builds at different times, and the host was less busy for the second.
 
     bench --feed lifecycle --view both --critical --rate 10000 --shrink 200 --range 1h --head-start 66m --panel-limit 50 ...
 
