@@ -136,6 +136,8 @@ fn damaged_or_absent_bytes_delay_a_write_and_abandon_a_read() {
     let late = inputs(&hot, 1, 100..110);
     hot.insert(&late);
     disk.faults.store(6, Relaxed);
+    // Only small values can pass to and from a computation's stack.
+    let mut cold = Box::new(cold);
     let mut writing = Sliced::new(move || {
         cold.insert(&late);
         cold
