@@ -198,6 +198,7 @@ These twelve explain most of the design. Read them in this order.
 - [The simulator](simulator.md): what it found, and what it cannot see.
 - [Faster tests](faster-tests.md): why tests cannot simply be stacked, and which tests are gone.
 - [Tests on a busy host](tests-on-a-busy-host.md): grace for tests without faults, and the order of the suite's parts.
+- [Features that meet in the simulator](mixed-simulation.md): each seed draws its own, and what is still missing.
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
 

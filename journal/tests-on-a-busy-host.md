@@ -27,3 +27,4 @@ Each figure is from one run, on 32 cores that nine builds shared, at load averag
 - The 860 tests of the listed modules took 19 minutes on three pytest workers, and kept 490 MB in memory. Two failed, because the program had been copied without `skewproof-bench`. None failed for a stall.
 - After its build, `quick` took 15 s for its seeds, 18 s for its smoke test and 14 minutes for Rust's tests. **The aim of five minutes on 8 cores is missed.** The tests `reads` of `serve` alone took 454 s.
 - Building all 96 programs without incremental state took 36 minutes, eight at a time. Several tests' programs each take from two to six CPU-minutes to compile.
+- The simulator's 36 tests took 3,520 CPU-seconds, and 547 s on 24 of those cores.

@@ -83,6 +83,17 @@ pub async fn play(
     Ok(())
 }
 
+/// Creates one view that the operator suspends, resumes, replaces or drops until `end`, and then restores.
+pub async fn suspend_one(clients: &Clients, end: Instant, random: &Random) {
+    if clients.create_view(COSTLY.into()).await.is_some() {
+        spawn_local(count_states(clients.clone()));
+        (clients.define(alter(COSTLY, "SET (memory_limit = '1 B')"))).await;
+        meddle(clients, COSTLY, end, false, random).await;
+        let clients = clients.clone();
+        spawn_local(async move { restore(&clients, COSTLY).await });
+    }
+}
+
 /// Restarts the routers when a view starts to lag, in case they hold its deferred rows.
 async fn restart_routers(clients: &Clients, end: Instant, random: &Random) {
     let is_lagging = |(_, state, _): (&str, _, _)| state == ViewState::Lagging;

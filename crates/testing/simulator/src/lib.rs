@@ -25,6 +25,7 @@ mod frozen;
 mod isolation;
 mod lost_machine;
 mod many;
+mod mixed;
 mod nemesis;
 mod oracle;
 mod overload;
@@ -46,6 +47,7 @@ mod world;
 mod wrong_clocks;
 
 pub use self::many::{Results, simulate_many};
+pub use self::mixed::{Feature, Meetings};
 use self::scenario::Run;
 pub use self::scenario::Scenario;
 use self::verdict::Verdict;

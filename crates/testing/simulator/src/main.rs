@@ -6,7 +6,7 @@ use std::sync::OnceLock;
 use std::time::Duration;
 
 use clap::Parser;
-use skewproof_simulator::{Results, Scenario, Violation, simulate_many};
+use skewproof_simulator::{Meetings, Results, Scenario, Violation, simulate_many};
 use tokio::time::Instant;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::format::Writer;
@@ -48,7 +48,7 @@ fn main() -> ExitCode {
     }
     let (seeds, started) = (args.first..args.first + args.count, Instant::now());
     let failures = simulate_many(args.scenario, seeds, args.threads, |results| {
-        report(results, args.most_failures)
+        report(results, args.scenario, args.most_failures)
     });
     println!("{failures} failed, in {:.1?}", started.elapsed());
     ExitCode::from(u8::from(failures > 0))
@@ -61,13 +61,14 @@ fn virtual_time(out: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 /// Prints failures as they come, and then what the other seeds covered. Returns how many failed.
-fn report(results: Results, most: usize) -> usize {
-    let mut failures = 0;
+fn report(results: Results, scenario: Scenario, most: usize) -> usize {
+    let (mut failures, mut meetings) = (0, Meetings::default());
     let mut counts: BTreeMap<&str, u64> = BTreeMap::new();
     let mut recoveries: Vec<(Duration, u64)> = Vec::new();
     for (seed, result) in results {
         match result {
             Ok(summary) => {
+                meetings.note(&summary.counts);
                 recoveries.push((summary.recovery, seed));
                 for (event, times) in summary.counts {
                     *counts.entry(event).or_default() += times;
@@ -88,6 +89,11 @@ fn report(results: Results, most: usize) -> usize {
     }
     for (event, times) in counts {
         println!("{times:>10} {event}");
+    }
+    if scenario == Scenario::Mixed {
+        for (runs, [one, other]) in meetings.rarest_first() {
+            println!("{runs:>10} runs in which {one:?} met {other:?}");
+        }
     }
     recoveries.sort();
     if let Some((longest, seed)) = recoveries.last() {

@@ -62,7 +62,7 @@ pub async fn play(
 }
 
 /// Returns how many kept views could be read at some time.
-async fn poll(clients: &Clients, duration: Duration) -> usize {
+pub async fn poll(clients: &Clients, duration: Duration) -> usize {
     let (end, mut kept) = (Instant::now() + duration, BTreeSet::new());
     let watching = async {
         while Instant::now() < end {

@@ -12,6 +12,7 @@ use tokio::task::{JoinHandle, spawn_local};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::clients::{Clients, producers};
+use crate::mixed::{self, Feature};
 use crate::nemesis::{Fault, Nemesis};
 use crate::oracle::input::Input;
 use crate::oracle::model::STREAMS;
@@ -116,6 +117,8 @@ pub enum Scenario {
     Unheard,
     /// One of several other scenarios, where each worker process runs up to three workers.
     WorkerThreads,
+    /// Each seed draws each feature by itself, faults included, so that every pair of them meets.
+    Mixed,
     /// Altered copies of real messages and control entries arrive. Nothing may panic.
     Fuzz,
 }
@@ -185,6 +188,9 @@ impl Run {
             setup.bulky = false;
         }
         draw_inputs(scenario, &mut setup, &random);
+        if scenario == Scenario::Mixed {
+            mixed::prepare(&mut setup, &random);
+        }
         tracing::info!("{setup:?}");
         let fuzzing = scenario == Scenario::Fuzz;
         let expected_exit = match scenario {
@@ -211,7 +217,8 @@ impl Run {
                 | Scenario::CalmSharing
                 | Scenario::CalmTables
                 | Scenario::Elastic
-        );
+        ) && (scenario != Scenario::Mixed
+            || setup.features.contains(&Feature::Faults));
         let clients = Clients::new(world.clone(), oracle, random.fork(), &setup, expects_faults);
         Self {
             receiver: crate::sinks::Receiver::start(&clients, &setup, &random),
@@ -269,6 +276,7 @@ impl Run {
                 wrong_clocks::play(clients, &nemesis, duration, random).await?
             }
             Scenario::Frozen | Scenario::FrozenRanges => unreachable!("it plays another"),
+            Scenario::Mixed => mixed::play(clients, &nemesis, &self.setup, random).await,
             Scenario::LostStore => nemesis.lose_the_store().await,
             Scenario::Loss => nemesis.lose_a_node().await,
             Scenario::BadLinks => return self.cut_links(work).await,

@@ -8,6 +8,7 @@ use skewproof_coordinator::Policy;
 use skewproof_hypercube::{ByTraffic, Partitioning, Shuffle};
 use skewproof_log::Partitions;
 
+use crate::mixed::Feature;
 use crate::oracle::input::Input;
 use crate::random::Random;
 
@@ -38,6 +39,8 @@ pub struct Setup {
     pub altering: bool,
     /// What each of the three names that producers send to stands for.
     pub inputs: [Input; 3],
+    /// What a mixed run has drawn.
+    pub features: Vec<Feature>,
 }
 
 impl Setup {
@@ -81,6 +84,7 @@ impl Setup {
             sinks: false,
             altering: false,
             inputs: [Input::Stream(None); 3],
+            features: Vec::new(),
         }
     }
 }

@@ -13,19 +13,27 @@ use crate::oracle::model::Model;
 use crate::random::Random;
 
 pub async fn play(clients: &Clients, nemesis: &Nemesis<'_>, duration: Duration, random: &Random) {
-    let mut template = Model::draw_template(random);
-    if random.chance(0.3) {
-        template.limit(random);
-    }
-    let end = Instant::now() + duration;
-    let views = (0..random.within(4..12)).map(|n| template.instance(format!("team{n}"), random));
-    let keeping = join_all(views.map(|view| keep(clients, view, end, random.fork())));
     let faults = if clients.expects_faults {
         Fault::ALL
     } else {
         Fault::PLANNED
     };
+    let keeping = keep_views(clients, Instant::now() + duration, random);
     join(keeping, nemesis.run(faults)).await;
+    count_shared(clients);
+}
+
+/// Creates views of one template, and meddles with them until `end`.
+pub async fn keep_views(clients: &Clients, end: Instant, random: &Random) {
+    let mut template = Model::draw_template(random);
+    if random.chance(0.3) {
+        template.limit(random);
+    }
+    let views = (0..random.within(4..12)).map(|n| template.instance(format!("team{n}"), random));
+    join_all(views.map(|view| keep(clients, view, end, random.fork()))).await;
+}
+
+pub fn count_shared(clients: &Clients) {
     let shared = clients.oracle.truth().audit.shared_views();
     (clients.world.verdict).count("views read from shared views", shared as u64);
 }

@@ -16,7 +16,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::isolation::COSTLY;
-use crate::oracle::model::{Model, Query};
+use crate::oracle::model::{Model, Query, STREAMS};
 use crate::oracle::{Oracle, Subject};
 use crate::random::Random;
 use crate::setup::Setup;
@@ -128,9 +128,9 @@ impl Clients {
     pub async fn create_view(&self, name: String) -> Option<Rc<Model>> {
         let mut view = Model::draw(name, &self.random);
         if self.setup.chains {
-            // A late view may be dropped, so none reads it.
+            // Any other view may be dropped or suspended, so none reads it.
             let mut lasting = self.views.borrow().clone();
-            lasting.retain(|view| !view.name.starts_with("late"));
+            lasting.retain(|view| view.name.starts_with('v'));
             view.read_views(&lasting, &self.random);
             (self.world.verdict).count("chains of three views", (view.depth() >= 3).into());
         }
@@ -162,7 +162,8 @@ impl Clients {
         if self.has_trimmed_input() && self.oracle.truth().may_time_fall {
             self.built_ahead.borrow_mut().push(view.name.clone());
         }
-        if self.setup.sinks {
+        // A sink has a gap where its view was suspended, which the receiver here cannot judge.
+        if self.setup.sinks && !view.name.starts_with(COSTLY) {
             let name = &view.name;
             let options = "WITH (webhook = 'http://receiver.invalid')";
             (self.define(format!(
@@ -198,7 +199,8 @@ impl Clients {
         let (end, mut altered) = (Instant::now() + duration, Vec::new());
         while Instant::now() < end {
             let names = self.oracle.truth().audit.view_names();
-            for name in names.into_iter().filter(|it| it != skewproof_query::OUTBOX) {
+            let is_view = |it: &String| it != skewproof_query::OUTBOX && !STREAMS.contains(&&**it);
+            for name in names.into_iter().filter(is_view) {
                 let is_new = !altered.contains(&name);
                 if is_new || self.random.chance(0.1) {
                     let replicas = 1 + u8::from(is_new || self.random.chance(0.6));

@@ -155,8 +155,12 @@ impl Clients {
     pub(super) fn refused(&self, error: &SqlError, subjects: &[Subject]) {
         tracing::debug!("a read failed: {error}");
         self.world.verdict.count("reads that failed", 1);
+        let is_costly =
+            |it: &Subject| matches!(it, Subject::View(view, _) if view.name.starts_with(COSTLY));
         let is_expected = match error.code.as_str() {
             "42P01" => !subjects.iter().all(|subject| self.is_defined(subject)),
+            // A view that has been suspended no longer has its earlier versions.
+            "40001" if subjects.iter().any(is_costly) => true,
             "40001" | "57P03" | "XX001" => self.expects_faults,
             // A worker that is left with every cell may be unable to keep the replaced ones for old pins.
             // The tests count these, since an engine that did so freely would otherwise pass.
