@@ -27,7 +27,5 @@ These plans differ from those that fed8c1fc stored. So [refinements](../crates/l
 
 An expression under a condition on both rows, or over the result of a window or an outer join, belongs to no single record. Only that pair or row is left out, as [the manual](../docs/errors.md) says.
 
-## What remains
-
-A tester (a model) compared 349 such views with PostgreSQL, and found three kinds that the rules above do not see: an expression that a subquery's select list hides from a window with no order,
-one in a branch of a `UNION ALL` on the left of a full join, and an item of an `IN` list. [`test_known_issues_meanings.py`](../tests/known_issues/test_known_issues_meanings.py) shows them.
+A tester (a model) then compared 349 such views with PostgreSQL, and found three kinds that the first version missed: an expression that a subquery's select list hid from a window with no order,
+one in a branch of a `UNION ALL` on the left of a full join, and the first item of an `IN` list. Later items are computed only if the earlier ones do not match, so they belong to the pair.

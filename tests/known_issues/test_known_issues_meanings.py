@@ -30,20 +30,3 @@ def test_a_read_does_not_fail_on_a_row_that_joins_nothing(cluster):
 def test_a_view_does_not_fail_on_a_column_that_nothing_reads(cluster):
     query = "SELECT id FROM (SELECT id, 1 / (sum(id) - 1) AS unread FROM requests GROUP BY id) r"
     assert as_view(cluster, query, "fail") == [(1,), (2,), (3,)]
-
-
-@known_issue("the other copy does not compute what fails")
-@pytest.mark.parametrize(
-    "query, expected",
-    [
-        ("SELECT count(*) OVER (), n FROM (SELECT machine::int AS n FROM requests) r", [(2, 1), (2, 6)]),
-        ("SELECT r.id FROM requests r LEFT JOIN machines m ON m.id IN (r.machine::int, 2)", [(1,), (2,)]),
-        (
-            "SELECT coalesce(n, 0) FROM (SELECT id, machine::int AS n FROM requests UNION ALL SELECT 9, 9) r "
-            "FULL JOIN machines m ON r.id = m.id + 2",
-            [(0,), (1,), (6,), (9,)],
-        ),
-    ],
-)
-def test_a_skipped_record_is_left_out_of_the_whole_view(cluster, query, expected):
-    assert as_view(cluster, query, "skip") == expected

@@ -57,6 +57,13 @@ def check(cluster: Cluster, query: str, on_error: str, good: str) -> None:
         (f"SELECT r.id, m.id AS m, n FROM {CAST} FULL JOIN machines m ON r.id - 1 = m.id", GOOD),
         (f"SELECT r.id, m.id AS m, n FROM machines m FULL JOIN {CAST} ON r.id - 1 = m.id", GOOD),
         ("SELECT row_number() OVER (ORDER BY id DESC), sum(machine::int) OVER () FROM {} r", GOOD),
+        (f"SELECT count(*) OVER (), n FROM {CAST}", GOOD),
+        ("SELECT r.id FROM {} r LEFT JOIN machines m ON m.id IN (r.machine::int, 2)", GOOD),
+        (
+            "SELECT n, m.id FROM (SELECT id, machine::int AS n FROM {} UNION ALL SELECT 9, 9) r "
+            "FULL JOIN machines m ON r.id = m.id + 2",
+            GOOD,
+        ),
         ("SELECT machine::int, count(*) OVER () FROM {} r", GOOD),
         ("SELECT machine::int + row_number() OVER (ORDER BY id) FROM {} r", GOOD),
         ("SELECT rank() OVER (ORDER BY machine::int), lag(id) OVER (ORDER BY id) FROM {} r", GOOD),

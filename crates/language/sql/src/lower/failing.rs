@@ -42,7 +42,8 @@ impl Lowering<'_> {
         }
         let always = match operator {
             Try => 0,
-            And | Or | Case | Coalesce | In => 1,
+            And | Or | Case | Coalesce => 1,
+            In => 2,
             _ => args.len(),
         };
         let args = args.iter().take(always);
@@ -141,8 +142,15 @@ impl Lowering<'_> {
         needed: &BTreeSet<ColumnId>,
     ) -> Plan {
         let maps = side.nodes().flat_map(|node| match node {
-            Plan::Map { columns, .. } => &columns[..],
-            _ => &[],
+            Plan::Map { columns, .. } => columns.iter().map(|(id, expr)| (id, expr)).collect(),
+            Plan::Set {
+                branches, columns, ..
+            } => Vec::from_iter(
+                branches
+                    .iter()
+                    .flat_map(|it| columns.iter().zip(&it.outputs)),
+            ),
+            _ => Vec::new(),
         });
         let mut fallible = BTreeSet::new();
         for (id, expr) in Vec::from_iter(maps).into_iter().rev() {

@@ -158,7 +158,17 @@ impl Lowering<'_> {
         });
         let computed = windows.iter().flat_map(Window::expressions).chain(&beside);
         let mut block = self.block(input, read | &self.reads(computed))?;
-        let beside = self.values_of(&mut block, &beside)?;
+        let mut beside = self.values_of(&mut block, &beside)?;
+        // A subquery's select list is computed where its columns are read.
+        for id in read
+            .iter()
+            .filter(|_| crate::Refinement::SharedFailures.is_on())
+        {
+            let value = block.inline(&self.column(*id))?;
+            if !self.needs_lookup(&value) && self.may_fail(&value) {
+                beside.push(value);
+            }
+        }
         let mut lowered = Vec::new();
         for window in windows {
             let mut keys = self.values_of(&mut block, &window.partition)?;
