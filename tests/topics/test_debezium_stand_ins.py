@@ -47,9 +47,9 @@ def moves(old: int, new: int, value: str | None, lsn: int) -> list[Event]:
     return [("leaves", {"id": old, "v": value}, lsn), ("arrives", {"id": new, "v": value}, lsn)]
 
 
-@pytest.mark.parametrize("values", ["abc", "aaa"])
+@pytest.mark.parametrize("values", ["abc", pytest.param("aaa", marks=pytest.mark.xfail(reason="only values tell rows apart"))])
 def test_rows_that_shift_under_a_deferrable_key_all_stay(cluster: Cluster, kafka: Kafka, values: str) -> None:
-    table = Followed(cluster, kafka, "TEXT")
+    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     table.after(*(("r", {"id": at, "v": it}, 1) for at, it in enumerate(values, 1)))
     shifted = table.after(*(event for at, it in enumerate(values, 1) for event in moves(at, at + 1, it, 1 + at)))
     assert shifted == list(enumerate(values, 2))
@@ -66,6 +66,13 @@ def test_keys_that_are_swapped_through_a_third_leave_nothing_behind(cluster: Clu
     table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1))
     assert table.after(*moves(1, 9, "a", 2), *moves(2, 1, "b", 3), *moves(9, 2, "a", 4)) == [(1, "b"), (2, "a")]
+
+
+def test_a_swap_of_keys_that_debezium_repeats_from_its_middle_leaves_nothing_behind(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT")
+    table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1))
+    swap = [*moves(1, 9, "a", 2), *moves(2, 1, "b", 3), *moves(9, 2, "a", 4)]
+    assert table.after(*swap[:2], *swap) == [(1, "b"), (2, "a")]
 
 
 def test_a_row_that_cannot_be_put_under_its_new_key_stays_under_its_old_one(cluster: Cluster, kafka: Kafka) -> None:

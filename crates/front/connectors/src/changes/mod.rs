@@ -35,7 +35,7 @@ use std::sync::Arc;
 
 use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
-pub use self::doubts::{ANOTHER_ROW, Doubts, Identity};
+pub use self::doubts::{Doubts, Identity};
 use self::envelopes::{Event, Object, Op, Unwrapped};
 pub use self::key_updates::Half;
 pub use self::outline::Outline;
