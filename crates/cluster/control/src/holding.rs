@@ -297,7 +297,7 @@ impl ControlState {
         ids
     }
 
-    fn give_up(&mut self, ids: &[ViewId], why: &str) {
+    pub(crate) fn give_up(&mut self, ids: &[ViewId], why: &str) {
         for &id in ids {
             self.drop_cells(id, why, Event::Suspend(why.into()));
             let views = &mut self.edit_layout().views;

@@ -321,8 +321,13 @@ impl ControlState {
     }
 
     /// Has the readers of a view that is suspended, or that could not be built, wait for it again. It is
-    /// built unless that has begun. One for which nothing has been kept starts afresh.
+    /// built unless that has begun. One for which nothing has been kept starts afresh. So does one whose
+    /// checkpoints could not be read, if its user has allowed that.
     pub(crate) fn resume(&mut self, view: ViewId) {
+        let why = self.layout.views.get(&view).and_then(|it| it.suspension());
+        if why.is_some_and(|it| it.starts_with(Lag::UNREADABLE)) && self.may_let_go(view) {
+            self.give_up(&[view], "it starts again");
+        }
         let Some(old) = self.layout.views.get(&view).filter(|it| it.is_stopped()) else {
             return;
         };
