@@ -30,7 +30,10 @@ The janitor cannot list the pages of a manifest that it cannot read. It spares e
 Archives had the same fault: a router that could not read the index wrote a new one without the old segments. It now fails, and trims nothing, until an operator accepts the loss in the store's marker. The leader logs that.
 
 The first version missed a view that has no checkpoint, and whose input is held in the archive. A router reported a misread archive as trimmed input, and the view was given up. Those are now two outcomes.
-A new view is still refused in either case, since it can be defined again. A sink that meets a misread checkpoint while it retraces missed versions still gets a gap, and then their net change.
+A new view is still refused in either case, since it can be defined again.
+
+A sink that met a misread checkpoint while it retraced missed versions got a gap at once, since the router called every failure final. The router now [reads again](../crates/cluster/router/src/retrace/mod.rs), within the two minutes that any retracing has.
+Letting the gateway ask another router would have had no such limit, so one damaged checkpoint would have held back a pager's later changes for five minutes.
 
 ## Pins
 

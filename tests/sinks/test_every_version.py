@@ -4,11 +4,12 @@ import itertools
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
 
+from support.checkpoints import QUICK, wrong_bits
 from support.harness import BINARY, PATIENCE, Cluster, eventually, patiently
 from support.receivers import ALERTS, STATE, Webhook, webhook  # noqa: F401
 
@@ -84,6 +85,30 @@ def test_versions_that_no_cell_ever_had_are_delivered(tmp_path: Path, webhook: W
         flashes.flash()
         flashes.await_in(webhook)
         cluster.await_rows("SELECT state, gaps FROM skewproof.sinks", [("live", 0)])
+
+
+def test_no_version_is_missed_if_the_store_misreads_while_a_sink_catches_up(tmp_path: Path, webhook: Webhook) -> None:
+    def logged(role: str, text: str) -> int:
+        return sum(Path(node["output"]).read_text().count(text) for node in cluster.nodes(role))
+
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        cluster.sql("""CREATE STREAM s (k INT, level INT) WITH (retention = '1 second');
+            CREATE MATERIALIZED VIEW alerts AS SELECT k FROM s GROUP BY k HAVING sum(level) > 0""")
+        cluster.sql(f"CREATE SINK pager FROM alerts {webhook.options}")
+        flashes = Flashes(cluster)
+        flashes.flash()
+        cluster.await_rows("SELECT count(*) FROM s", [(0,)])
+        with ExitStack() as misreading:
+            with paused(cluster, "worker") as workers:
+                flashes.flash()
+                with paused(cluster, "gateway"):
+                    builds = logged("coordinator", "alerts: migration ended")
+                    for name in workers:
+                        cluster.kill(name)
+                    eventually(lambda: logged("coordinator", "alerts: migration ended") > builds)
+                    misreading.enter_context(wrong_bits(cluster))
+            eventually(lambda: logged("router", "sinks wait for") or any("gap" in it for it in webhook.changes()))
+        flashes.await_in(webhook)
 
 
 def test_no_version_is_missed_in_strides_or_when_the_view_is_shared_moved_or_replaced(tmp_path: Path, webhook: Webhook) -> None:

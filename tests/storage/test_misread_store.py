@@ -8,7 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts, checkpoints, objects
+from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts, checkpoints, objects, wrong_bits
 from support.harness import BINARY, Cluster, eventually
 from support.suspension import pass_checkpoints, resume, suspend, trim_the_log
 
@@ -20,20 +20,10 @@ STATES = "SELECT DISTINCT state FROM skewproof.views WHERE view IN ('t', 'of_sti
 def misread(cluster: Cluster) -> Iterator[None]:
     """Restarts the cluster with a wrong bit in each object. Those that it has not deleted are put right afterwards."""
 
-    def flip(path: Path) -> None:
-        with path.open("r+b") as file:
-            content = file.read()
-            file.seek(len(content) // 2)
-            file.write(bytes([content[len(content) // 2] ^ 1]))
-
     cluster.crash()
-    paths = objects(cluster.directory / "checkpoints")
-    for path in paths:
-        flip(path)
-    cluster.start()
-    yield
-    for path in filter(Path.exists, paths):
-        flip(path)
+    with wrong_bits(cluster):
+        cluster.start()
+        yield
 
 
 def trimmed(cluster: Cluster) -> Counts:

@@ -4,11 +4,13 @@ import os
 import random
 import subprocess
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 
 import psycopg
 import pytest
 
-from support.harness import ROOT, eventually, ndjson, reserve_port
+from support.harness import ROOT, Cluster, eventually, ndjson, reserve_port
 
 S3_SERVER = os.environ.get("SKEWPROOF_S3_SERVER", str(ROOT / "target/tools/bin/s3s-fs"))
 QUICK = ["--checkpoint-interval-ms", 200, "--input-partitions", 2]
@@ -71,6 +73,23 @@ def checkpoints(cluster):
 
 def objects(folder):
     return sorted(path for path in folder.glob("*/*-*.*.*") if "#" not in path.name)
+
+
+@contextmanager
+def wrong_bits(cluster: Cluster) -> Iterator[None]:
+    """Each object that the store has now has a wrong bit meanwhile."""
+    paths = objects(cluster.directory / "checkpoints")
+
+    def flip() -> None:
+        for path in paths:
+            with suppress(FileNotFoundError), path.open("r+b") as file:
+                whole = file.read()
+                file.seek(len(whole) // 2)
+                file.write(bytes([whole[len(whole) // 2] ^ 1]))
+
+    flip()
+    yield
+    flip()
 
 
 def content(path):

@@ -16,10 +16,15 @@ pub struct Tape {
     reader: InputReader,
 }
 
+/// Why the checkpoint store did not give something. It may do so later.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unread(pub String);
+
 impl Tape {
     /// One that goes on from a saved state.
     pub async fn after(means: &Means, partition: u32, saved: Blob) -> Result<Self> {
-        let state = means.blobs.read(saved).await.map_err(anyhow::Error::msg)?;
+        let state = (means.blobs.read(saved).await).map_err(|why| Unread(why.to_string()))?;
         Ok(Self::at(means, partition, state))
     }
 

@@ -17,15 +17,34 @@ mod stand_in;
 
 use std::time::Duration;
 
+use skewproof_control::{Version, ViewId};
 use skewproof_net::{Caller, Reply, Retrace};
 use tokio::sync::mpsc;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use self::stand_in::StandIn;
 use crate::errands::Means;
+use crate::tape::Unread;
 
 /// A router that takes longer to get as far in the control log as the gateway is of no use to it.
 const CATCH_UP_DEADLINE: Duration = Duration::from_secs(5);
+const FIRST_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_PAUSE: Duration = Duration::from_secs(8);
+
+/// Outlasts a store that misreads. The gateway ends the errand if that takes too long.
+async fn open(means: &Means, view: ViewId, version: Version) -> anyhow::Result<StandIn> {
+    let mut pause = FIRST_PAUSE;
+    loop {
+        match StandIn::open(means, &means.control.state(), view, version).await {
+            Err(why) if why.is::<Unread>() => {
+                tracing::warn!(view, "sinks wait for the checkpoint store: {why}");
+            }
+            outcome => return outcome,
+        }
+        sleep(pause).await;
+        pause = LONGEST_PAUSE.min(2 * pause);
+    }
+}
 
 /// Answers the calls for one stand-in. After a failure, it only says why.
 pub async fn serve(means: Means, mut calls: mpsc::Receiver<(Caller, Retrace)>) {
@@ -41,10 +60,10 @@ pub async fn serve(means: Means, mut calls: mpsc::Receiver<(Caller, Retrace)>) {
         ) = (&call, &stand_in)
         {
             let known = means.control.until(|state| state.mark.offset >= *offset);
-            let Ok(state) = timeout(CATCH_UP_DEADLINE, known).await else {
+            if timeout(CATCH_UP_DEADLINE, known).await.is_err() {
                 return;
-            };
-            stand_in = Some(StandIn::open(&means, &state, *view, *version).await);
+            }
+            stand_in = Some(open(&means, *view, *version).await);
         }
         let outcome = match (&mut stand_in, call) {
             (Some(Ok(open)), Retrace::Read(version, requests)) => {

@@ -27,7 +27,7 @@ use super::cells::Cells;
 use crate::errands::Means;
 use crate::history::History;
 use crate::recent::Recent;
-use crate::tape::Tape;
+use crate::tape::{Tape, Unread};
 
 /// The most memory that a stand-in's cells may take.
 const MAX_BYTES: usize = 2 << 30;
@@ -291,11 +291,11 @@ impl StandIn {
         };
         match try_join(source(sender).map(Ok), inserting).await?.0 {
             Outcome::Delivered { .. } => Ok(()),
-            Outcome::Damaged { why, .. }
-            | Outcome::Failed(why)
-            | Outcome::Impossible(why)
-            | Outcome::Misread(why) => Err(anyhow!(why)),
-            Outcome::AwaitingStore => Err(anyhow!("the checkpoint store does not answer")),
+            Outcome::Damaged { why, .. } | Outcome::Misread(why) => Err(Unread(why).into()),
+            Outcome::AwaitingStore => {
+                Err(Unread("the checkpoint store does not answer".into()).into())
+            }
+            Outcome::Failed(why) | Outcome::Impossible(why) => Err(anyhow!(why)),
         }
     }
 
