@@ -13,8 +13,24 @@ A replacement that cannot inherit, and whose input is trimmed, is tried once mor
 **The cost.** A replacement that is about to be refused is compiled twice. Some stored views still need the log for any replacement: those with two bounded ranks, with `= ANY` of a `REAL`,
 or with items that were sorted, and under `on_error = 'skip'` those whose window can fail.
 
-**What remains.** The operator must replace the views that are named: nothing does so by itself. The list also has views whose rows are right.
-It lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).
+## Replacing them without an operator
+
+A list is only a warning. Each view now records the [edition](../crates/language/query/src/view.rs) of its compiler, and [gateways replace](../crates/cluster/gateway/src/renewing.rs) those of an earlier edition whose plans differ.
+It is the statement that an operator would send, so sinks, subscribers and readers follow as in any replacement. Views are taken one at a time, so an upgrade never doubles all state at once.
+A view that keeps its old plan, because that gives the same rows, now has the present edition and leaves the list. Before, the list could not tell it from a wrong one.
+
+| Option | Verdict |
+|---|---|
+| Replace them in `skewproof upgrade` | No workers run then, and an upgrade from format 26 has no such step. |
+| Refuse reads of an outdated view | Most of them are right, and dashboards would go dark at each upgrade. |
+| **Gateways replace them as they start** | Chosen. A refusal costs nothing, so each gateway may try once. |
+
+## Why no fix is possible for the rest
+
+A wrong plan has dropped or merged records that the right one needs. Once the log has trimmed them, no copy is left from which to compute the right rows.
+Starting again from the retained records would replace a possibly wrong answer with a surely incomplete one, so only the view's owner may choose that. The view stays in the list, and each gateway warns of it.
+
+The list lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).
 
 ## A stored text changed its meaning
 

@@ -1,11 +1,13 @@
 """Definitions that need no trimmed record, and are refused. See journal/bug-replacements-lose-history.md."""
 
 from collections.abc import Iterator
+from pathlib import Path
 
 import pytest
 
 from support.checkpoints import QUICK
-from support.harness import Cluster
+from support.fixtures import unpacked
+from support.harness import Cluster, eventually
 from support.stalls import known_issue
 from support.suspension import trim_the_log
 
@@ -45,3 +47,10 @@ def test_a_copy_joins_its_shared_view_after_an_alter(trimmed: Cluster) -> None:
     trimmed.sql("ALTER STREAM s ADD COLUMN note TEXT")
     trimmed.sql(COPY.format(8))
     assert trimmed.sql("SELECT * FROM team8") == [(2, 1)]
+
+
+@known_issue("the records that its right plan needs have been trimmed")
+def test_an_upgrade_replaces_a_wrongly_compiled_view_whose_input_is_trimmed(tmp_path: Path) -> None:
+    with unpacked("26-plans", tmp_path) as stored, stored.cluster as cluster:
+        eventually(lambda: "view ranks " in Path(cluster.node("gateway-0")["output"]).read_text())
+        assert cluster.sql("SELECT view FROM skewproof.outdated_views") == []

@@ -1,4 +1,4 @@
-"""A fix to the compiler costs no stored view its history, and the views that it concerns are named."""
+"""A fix to the compiler costs no stored view its history, and the views that it concerns are replaced or named."""
 
 from pathlib import Path
 
@@ -6,11 +6,11 @@ import psycopg
 import pytest
 
 from support.fixtures import unpacked
-from support.harness import patiently
+from support.harness import eventually, patiently
 from support.stored_plans import REFINED, UNCHANGED, WRONG, insert
 
 
-def test_views_of_format_26_are_named_and_can_be_replaced(tmp_path: Path) -> None:
+def test_views_of_format_26_are_replaced_unless_they_need_trimmed_input(tmp_path: Path) -> None:
     def rows(query: str) -> list[tuple[object, ...]]:
         return sorted(patiently(lambda: cluster.sql(query)))
 
@@ -18,9 +18,10 @@ def test_views_of_format_26_are_named_and_can_be_replaced(tmp_path: Path) -> Non
         return {name for (name,) in rows("SELECT view FROM skewproof.outdated_views")}
 
     with unpacked("26-plans", tmp_path) as stored, stored.cluster as cluster:
-        assert outdated() == {*REFINED, *WRONG}
+        eventually(lambda: "view ranks keeps any mistake" in Path(cluster.node("gateway-0")["output"]).read_text())
+        assert outdated() == {*WRONG}
         cluster.sql("ALTER STREAM s ADD COLUMN note TEXT")
-        assert outdated() == {*REFINED, *WRONG}
+        assert outdated() == {*WRONG}
         for name, query in (UNCHANGED | REFINED).items():
             cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW {name} AS {query.format(s='s', label='new')}")
             cluster.sql(f"CREATE MATERIALIZED VIEW fresh_{name} AS {query.format(s='whole', label='new')}")
@@ -31,4 +32,4 @@ def test_views_of_format_26_are_named_and_can_be_replaced(tmp_path: Path) -> Non
             assert rows(f"SELECT * FROM {name}") == rows(f"SELECT * FROM fresh_{name}") != [], name
         for action in "ADD COLUMN note TEXT", "RENAME v TO w", "SET (retention = '1 day')", "RENAME TO renamed":
             cluster.sql(f"ALTER STREAM whole {action}")
-        assert {*WRONG} <= outdated() <= {*REFINED, *WRONG} - {"unmatched"}
+        assert outdated() == {*WRONG}

@@ -35,8 +35,8 @@ pub async fn run(args: Args) -> Result<()> {
     let outdated = skewproof_upgrade::outdated_views(&state);
     if !outdated.is_empty() {
         output::say(format_args!(
-            "These views run as the earlier release compiled them, with any mistake that it made. \
-             Replace each with its own definition, which skewproof.outdated_views gives: {}",
+            "These views are now compiled differently, so the cluster will replace them. Any that stays in \
+             skewproof.outdated_views needs trimmed input, and keeps the earlier release's mistakes: {}",
             outdated.join(", ")
         ));
     }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, OnError, SqlError, Stream, within_effort};
-use skewproof_sql::Refinement;
+use skewproof_sql::{Refinement, renewing_text, why_outdated};
 
 use heirs::Succession;
 pub use kept::{keeping, may_keep};
@@ -132,6 +132,18 @@ pub fn compile(
     definition.sharing = sharing::choose(state, &next, defined.view.as_deref());
     (definition.sharing.leaving).extend(sharing::accepting_gaps(state, &definition.resumed));
     Ok((definition, defined))
+}
+
+/// The replacement of the view with this id by its own query, and that replacement's id. `None` if the view
+/// is gone, or this release would compile it in the same way.
+pub fn renewal(state: &ControlState, view: u64) -> Result<Option<(Definition, u64)>, SqlError> {
+    let catalog = &state.catalog;
+    let found = catalog.views().find(|it| it.id == view);
+    let Some(view) = found.filter(|it| why_outdated(catalog, it).is_some()) else {
+        return Ok(None);
+    };
+    let (definition, defined) = compile(state, Author::default(), &renewing_text(catalog, view)?)?;
+    Ok(defined.replacement.map(|id| (definition, id)))
 }
 
 /// The command for an administrator's `sql`, with no premise.

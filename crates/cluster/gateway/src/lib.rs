@@ -41,6 +41,7 @@ mod producers;
 mod reads;
 mod records;
 mod remote;
+mod renewing;
 mod sinks;
 mod snapshot;
 mod staleness;
@@ -230,6 +231,7 @@ impl Client {
             marking(waiting, Duration::ZERO),
             marking(unconfirmed, timing::CONFIRMATION_SPACING),
             client.clone().log_batches().map(Ok).boxed(),
+            client.clone().renew_views().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
         ];

@@ -42,6 +42,7 @@ impl View {
             shape: Shape::Bag,
             sql: String::new(),
             lowered: None,
+            edition: View::EDITION,
             seed: Default::default(),
             variables: Vec::new(),
             conditions: Vec::new(),

@@ -285,6 +285,7 @@ impl View {
             lifted: Vec::new(),
             semantics: crate::Semantics::V1,
             lowered: None,
+            edition: View::EDITION,
             ordering: None,
             id: stream.id + 1,
             name: stream.name.clone(),

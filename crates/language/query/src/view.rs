@@ -25,6 +25,9 @@ pub struct View {
     pub sql: String,
     /// What else that statement made or used, if anything.
     pub lowered: Option<Lowered>,
+    /// The [edition](View::EDITION) of the compiler that made it.
+    #[serde(default)]
+    pub edition: u8,
     /// Its catalog's secret, which keys the [fingerprints](crate::Value::fingerprint) of its values.
     pub seed: Seed,
     /// The joined variables, then each value of one alias that a key, a condition or an aggregate
@@ -76,6 +79,15 @@ pub enum Semantics {
 }
 
 impl View {
+    /// Raise it, once between two releases, when any text is compiled differently. Gateways then replace
+    /// the stored views that this concerns.
+    pub const EDITION: u8 = 1;
+
+    /// Whether an earlier release compiled it from a statement.
+    pub fn is_earlier(&self) -> bool {
+        self.edition < Self::EDITION && !self.sql.is_empty() && self.table().is_none()
+    }
+
     /// The names of its inner views, each after those that it reads.
     pub fn inner_views(&self) -> &[String] {
         self.lowered.as_ref().map_or(&[], |it| &it.inner_views)
@@ -95,7 +107,7 @@ impl View {
 
     pub(crate) fn unnamed(&self) -> Self {
         let mut view = self.clone();
-        (view.id, view.name, view.sql, view.lowered) = Default::default();
+        (view.id, view.name, view.sql, view.lowered, view.edition) = Default::default();
         view.columns.clear();
         view.variables.iter_mut().for_each(|it| it.name.clear());
         for alias in &mut view.aliases {

@@ -32,7 +32,9 @@ mod write;
 mod zone_check;
 
 pub use bind::{Accepted, AggregateCall, Constant, ConstantKind, accepted};
-pub use catalog::{Define, Rebind, compile_again, named_views, plain_views_in, why_outdated};
+pub use catalog::{
+    Define, Rebind, compile_again, named_views, plain_views_in, renewing_text, why_outdated,
+};
 pub use compile::Written;
 pub use declarations::restore_declarations;
 pub use generic::{Filling, plan_with_slots};

@@ -38,6 +38,34 @@ pub(crate) fn with(
     Ok(options)
 }
 
+/// The settings that turn the default options into these.
+pub(crate) fn settings(options: ViewOptions) -> Vec<ast::SqlOption> {
+    let texts = |it: ViewOptions| {
+        let ViewOptions {
+            on_error,
+            priority,
+            replicas,
+            memory_limit,
+            history,
+        } = it;
+        [
+            ("on_error", on_error.to_string()),
+            ("priority", priority.to_string()),
+            ("replicas", replicas.to_string()),
+            ("memory_limit", memory_limit.unwrap_or_default().to_string()),
+            ("history", history.to_string()),
+        ]
+    };
+    let pairs = texts(options)
+        .into_iter()
+        .zip(texts(ViewOptions::default()));
+    let changed = pairs.filter(|(own, default)| own != default);
+    Vec::from_iter(changed.map(|((name, value), _)| ast::SqlOption::KeyValue {
+        key: name.into(),
+        value: ast::Expr::value(ast::Value::SingleQuotedString(value)),
+    }))
+}
+
 /// The choice that `value` names. As in PostgreSQL, case and quotes do not matter.
 fn one_of<T: Copy + fmt::Display>(
     option: &str,

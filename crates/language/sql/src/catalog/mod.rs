@@ -21,7 +21,7 @@ use sqlparser::ast;
 
 use self::alter::Alter;
 pub(crate) use self::names::Names;
-pub use self::outdated::{named_views, why_outdated};
+pub use self::outdated::{named_views, renewing_text, why_outdated};
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;

@@ -4,9 +4,9 @@
 
 use std::sync::Arc;
 
-use super::Catalog;
 use super::replace::Replace;
-use crate::View;
+use super::{Catalog, view_definition};
+use crate::{SqlError, View};
 
 /// The materialized views that statements have named: neither tables nor inner views.
 pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
@@ -15,8 +15,19 @@ pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
     (catalog.views()).filter(move |it| !inner.contains(&it.name) && it.table().is_none())
 }
 
+/// The statement that replaces `view` with its own query, under its present options.
+pub fn renewing_text(catalog: &Catalog, view: &View) -> Result<String, SqlError> {
+    let (mut text, options) = (view_definition(&view.sql)?, catalog.options(view.id));
+    (text.if_not_exists, text.options) = (false, crate::options::settings(options));
+    let statement = super::readers::statement(&view.name, &text)?;
+    Ok(statement.replacen("CREATE", "CREATE OR REPLACE", 1))
+}
+
 /// Why the [named](named_views) `view` may not mean what its text does, if it may not.
 pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
+    if !view.is_earlier() {
+        return None;
+    }
     let (stored, mut staged) = (catalog.with_inner_views(view), catalog.clone());
     staged.remove(&stored.iter().map(|it| it.id).collect());
     let again = skewproof_query::within_effort(|| staged.create_view_from(&view.sql, true));

@@ -61,6 +61,14 @@ pub(super) fn view_text(
     if !edit(&mut text.query) && name == view.name {
         return Ok(view.sql.clone());
     }
+    statement(name, &text)
+}
+
+/// The statement that creates `text` under `name`.
+pub(super) fn statement(
+    name: &str,
+    text: &crate::definition::ViewDefinition,
+) -> Result<String, SqlError> {
     let list = |before: &str, items: Vec<String>| match items.is_empty() {
         true => String::new(),
         false => format!("{before}({})", items.join(", ")),

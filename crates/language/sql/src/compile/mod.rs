@@ -90,6 +90,7 @@ pub(crate) fn compile(bound: Bound, seed: Seed) -> Result<View, SqlError> {
         name: String::new(),
         sql: String::new(),
         lowered: None,
+        edition: View::EDITION,
         ordering: None,
         variables,
         aliases,

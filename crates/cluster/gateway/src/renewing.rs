@@ -1,0 +1,74 @@
+//! Replaces the views that an earlier release compiled otherwise, so that they lose its mistakes.
+//!
+//! Each gateway tries each of them once in its life. A replacement never gives up a view's rows, so one
+//! that needs trimmed input is refused. That view stays in `skewproof.outdated_views`.
+
+use std::collections::BTreeSet;
+
+use skewproof_control::ControlState;
+use skewproof_define::renewal;
+use skewproof_query::{SqlError, View};
+
+use crate::{Client, Submission};
+
+/// A replacement is cancelled if a user changes what its view reads meanwhile.
+const ATTEMPTS: usize = 3;
+
+impl Client {
+    /// Never returns.
+    pub(crate) async fn renew_views(self) {
+        let (mut epoch, mut tried) = (None, BTreeSet::new());
+        loop {
+            let has_changed = |it: &ControlState| Some(it.catalog_epoch) != epoch;
+            let state = self.0.control.until(has_changed).await;
+            epoch = Some(state.catalog_epoch);
+            let earlier = state.catalog.views().filter(|it| it.is_earlier());
+            let mut views = Vec::from_iter(earlier.filter(|it| tried.insert(it.id)).cloned());
+            drop(state);
+            // A view's readers are replaced with it, and come after it.
+            views.sort_unstable_by_key(|it| it.id);
+            for view in views {
+                let mut outcome = self.renew(&view).await;
+                for _ in 1..ATTEMPTS {
+                    if outcome.is_err() {
+                        outcome = self.renew(&view).await;
+                    }
+                }
+                if let Err(SqlError { message, .. }) = outcome {
+                    let name = &view.name;
+                    tracing::warn!(
+                        "view {name} keeps any mistake of an earlier release: {message}"
+                    );
+                }
+            }
+        }
+    }
+
+    /// Waits for its turn, so that views are built one at a time, and no other replacement is cancelled.
+    async fn renew(&self, view: &View) -> Result<(), SqlError> {
+        let is_free = |state: &ControlState| state.catalog.replacements().is_empty();
+        let attempt = |state: &ControlState| match is_free(state) {
+            true => Ok(
+                renewal(state, view.id)?.map_or((None, Some(None)), |(definition, id)| {
+                    (Some(definition), Some(Some(id)))
+                }),
+            ),
+            false => Ok((None, None)),
+        };
+        let replacement = loop {
+            self.0.control.until(is_free).await;
+            if let Some(id) = (self.log_definition(None, &Submission::default(), attempt)).await? {
+                break id;
+            }
+        };
+        let Some(id) = replacement else {
+            return Ok(());
+        };
+        let has_ended = |it: &ControlState| it.replacement_outcome(id).is_some();
+        self.fresh_state().await?;
+        let state = self.0.control.until(has_ended).await;
+        state.replacement_outcome(id).transpose()?;
+        tracing::info!("view {} has been compiled again", view.name);
+        Ok(())
+    }
+}
