@@ -126,6 +126,7 @@ These twelve explain most of the design. Read them in this order.
 - [Tables](tables.md): a table as a view that keeps each key's greatest record, what "last" means, and when a deletion is forgotten.
 - [Following a database](change-capture.md): Debezium's events, their types, and what its restarts repeat.
 - [Declaring how a topic is written](declared-spellings.md): why a table no longer learns from earlier messages, what it rejects instead, and how `ALTER TABLE` gets the rejected changes back.
+- [The origins of rows](origins-of-rows.md): why a table records the message that each row came from, and what that replaced.
 - [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
 - [Changes that a copier cannot see](forgotten-changes.md): why `ALTER TABLE` and very late messages no longer bring back the older row of a moved key.
 

@@ -16,7 +16,7 @@
 | A large unchanged domain over `INT[]`, or `VARBIT` | NULL | Every null that would replace an array or long bits is doubted. A schema does not show a domain. |
 | A column is renamed | NULL at each update | An event that lacks a field for a value in its row is rejected. |
 | A key changes in a row with a large text | No row | [Both halves](../crates/front/connectors/src/changes/key_updates.rs) are rejected, by their common LSN. A fetch waits up to 500 ms for the second. |
-| `SET id = id + 1` under a deferrable key | One row of ten | A row that leaves a key spares one that has other values. |
+| `SET id = id + 1` under a deferrable key | One row of ten | A row that leaves a key spares one that has other values, or that has arrived there on top of an older row in the same transaction and fetch. |
 | `fields = 'changed = __source_ts_ms'` beside `epoch` | January 1970 | The unit goes by the field's name. |
 
 The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand_ins.py) and [the unit tests](../crates/front/connectors/src/changes/tests/stand_ins.rs). Their events are written by hand, after the real ones.
@@ -27,7 +27,8 @@ The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand
 
 - Rejecting times in early 1970, or texts that start with `[Ljava`. That needs no new option, but refuses true values for good, and misses milliseconds that have become microseconds.
 - Filling a placeholder from the row that the table holds. After one rejected update that row is out of date, and its value would be passed on as if the source had sent it.
-- Sparing a row that has arrived on top of another in the same transaction and fetch. That saves a newcomer which equals its neighbour. But an independent tester (a model) found that it keeps a deleted row under an ordinary key, when Debezium repeats a transaction and an insertion finds its own row. Only a record of where each row came from could tell the two apart, so it was taken out.
+- Comparing only the old row under a deferrable key. It deletes a newcomer that equals its neighbour.
+- Sparing a row that has arrived on top of any other in the same transaction and fetch. That saves a newcomer which equals its neighbour. But an independent tester (a model) found that it keeps a deleted row under an ordinary key, when Debezium repeats a transaction and an insertion finds its own row. Only [a record of where each row came from](origins-of-rows.md) tells the two apart.
 - Sparing every row that arrived earlier in the transaction. That leaves a row behind when two keys are swapped through a third, which is far more common.
 
 ## What is left

@@ -9,7 +9,7 @@ Found by independent testers (models).
 | `ALTER TABLE SET` revived 100 deleted rows. | That no key had another spelling or partition, from the messages that were left. | If an offset is missing, a put that was applied before needs its row. |
 | With a clock a minute slow, up to 145 of 200 of Debezium's rows stayed old. | The order of two partitions, from producers' clocks. | The source's times decide (`precedence.rs`). |
 
-The tests are `stretch/tests/restored.rs`, `scan/tests.rs` and `precedence.rs`.
+The tests are `stretch/tests/restored.rs` and `precedence.rs`. [Stored origins](origins-of-rows.md) then replaced the third fix.
 
 ## Options that were not built
 
@@ -18,7 +18,5 @@ The tests are `stretch/tests/restored.rs`, `scan/tests.rs` and `precedence.rs`.
 
 ## What remains
 
-- Under `key_partition = 'fixed'`, a dropped tombstone that spelled its key otherwise still lets the row come back. Asking for the row there too kept out changes that an earlier reading had passed over, which nothing records.
 - A topic that was compacted until lately, and has lost both ends of a span, is taken for restored. Messages can then count twice, and the rejects say so.
 - On a compacted topic, a marker at a span's first offset still proves nothing, so timestamps decide.
-- A change that was always rejected is applied by `ALTER TABLE SET` even if its key's tombstone is gone. Curing that takes a stored origin for each row and tombstone, which would also replace second readings.

@@ -10,7 +10,9 @@ Found by an independent tester (a model).
 
 **Fix.** `CREATE` also notes a timestamp that is later than every message in each partition. A copier begins at the first message that reaches it, or at the lowest offset ever copied, if either is below the noted end.
 
-**What remains.** New messages whose timestamps are no later than the old ones are still missed. The rejects say so only if a copier finds the partition shorter than the noted end. A stream that 22415ca5 made has no noted timestamp. In that same case it uses the latest that it has copied, which no test covers.
+**The second fix.** New messages with old timestamps were still missed, and mostly in silence. So `CREATE` also notes each partition's last message. If the partition ends before it, or has another there, the stream begins no later than the first epoch that must be new, and the rejects say so.
+
+**What remains.** A restored partition's epochs before the noted one cannot be told from its backup's, since `CREATE` has not read them. Their messages with old timestamps are missed, with that row in the rejects. A stream of an earlier release has no noted message. One of 22415ca5 has no noted timestamp either, and uses the latest that it has copied, which no test covers.
 
 **Test.** `test_a_stream_that_began_at_the_end_copies_what_is_written_below_it_later`.
 

@@ -26,14 +26,18 @@ is later than all that were copied, or at the last copied offset, and a row in t
 
 ## What is left
 
-Within an epoch, new messages before that fork are missed if their timestamps are no later than the old ones. That takes brokers that have
-no epochs, or that resume from an image of their memory. Fingerprints at a few offsets only narrow down where the histories part. One for
-every message would find it, but the duplicate filter would then grow with the topic for ever. `tests/known_issues/test_known_issues_topics.py` shows it.
+Three cases cannot be mended, because the brokers do not keep the fact.
 
-If compaction has removed both fingerprinted messages of a restored epoch, timestamps decide in the same way. That epoch was at first taken for the old one, and its messages were lost, as a reviewer (a model) noted.
-`stretch/tests.rs` now has the case. The price is that a replica which is compacted less than the last could have messages counted twice, if one that only it holds has the epoch's latest timestamp.
+**A rewrite within an epoch, with no later timestamps.** That takes brokers that have no epochs, or that resume from an image of their memory. The histories may part at any copied offset, and only the messages' contents
+differ. Telling *n* such places apart takes at least a bit for each message, for ever, and a message that is written again with the same bytes cannot be told even so. Copying the whole epoch again would count the shared part twice.
+The last fingerprint does show *that* it happened, and the rejects say so. `tests/known_issues/test_known_issues_topics.py` has the case.
 
-If retention has deleted every offset that was copied before any copier returns, the new messages at those offsets are gone. Nothing is left to show that they were new, so the rejects do not name them.
+**A restored topic that is then compacted, with no later timestamps.** If both fingerprinted messages of an epoch are gone, the survivors between them look just as they do on any compacted topic after an outage, so nothing gives cause for a report.
+A later timestamp proves the restore, and the rejects then say so. That epoch was at first always taken for the old one, as a reviewer (a model) noted, and `stretch/tests.rs` now has the case.
+The price is that a replica which is compacted less than the last could have messages counted twice, if one that only it holds has the epoch's latest timestamp.
+
+**A restored topic that retention has trimmed past all that was copied.** The new messages at those offsets no longer exist. The rejects say so if the partition starts beyond the next offset to copy, or has gone back to an earlier epoch.
+Otherwise it is, byte for byte, a partition that was never restored.
 
 ## The test
 

@@ -2,6 +2,8 @@
 
 Found by an independent tester (a model). A developer (a model) found the cases of the second fix by reading the first.
 
+All three fixes have since been replaced by [stored origins](origins-of-rows.md), which also ended what remained.
+
 **How it showed.** After `ALTER TABLE SET`, rows stayed in earlier states if retention overtook the reading, if timestamps fell within a partition, if another ALTER came first, or if a table versioned by LSN had moved keys. Deleted rows came back if the key's schema had changed. A transactional topic had its rejected changes passed over.
 
 **Cause.** The reading replayed every change over live rows, and counted on reaching their successors. It assumed that a key always has the same bytes, and that every missing offset was a message.
@@ -32,7 +34,7 @@ Kafka's client does not show markers, so a gap of one may have been a tombstone.
 
 **What remains.** If such a put had always been rejected, it is applied, and brings its deleted row back. That takes a topic that was once compacted, and whose gaps are all of one offset. It was not forced. An aborted transaction counts as dropped messages, which only lists changes in the rejects.
 
-**Test.** [`scan/tests.rs`](../crates/front/connectors/src/scan/tests.rs) grows, compacts, trims and cuts a model topic between readings, and has each case above but the ties and the old copier. The latter is in `test_altered_tables.py`. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
+**Test.** `scan/tests.rs` grows, compacts, trims and cuts a model topic between readings, and has each case above but the ties and the old copier. The latter is in `test_altered_tables.py`. `test_altered_tables.py` counts the records of a reading, and `test_compaction_meanwhile.py` drops a tombstone during one.
 
 `test_changes_before_a_hole...` failed after the first fix, and its topic was then made compacted, on a guess. The cause was a race in the test. It needs the abort's marker before its next message, and in 16 of 20 tries on a busy host the marker came after it, which left a gap of one. The test now waits for the marker, and runs on both kinds of topic.
 

@@ -25,7 +25,7 @@ One entry of the log holds a fetch from all partitions, one partition after anot
 
 ## What a merge cannot see
 
-An older change can be appended, or committed, after the newer one has been copied. One of the old tests did just that, and the merge alone would have failed it. So the copier [remembers the keys](../crates/front/connectors/src/recent.rs) of each partition's last 8,192 messages, and rejects such a change by name.
+An older change can be appended, or committed, after the newer one has been copied. One of the old tests did just that, and the merge alone would have failed it. So the copier remembered the keys of each partition's last 8,192 messages, and rejected such a change by name. [Stored origins](origins-of-rows.md) have since replaced that memory, and the limit on open transactions that it needed.
 It reads those messages again when it starts, so the outcome does not depend on a restart. A change that is later than that [makes it read further back](forgotten-changes.md).
 An open transaction is therefore [never passed by more than that window](review-of-topics.md#open-transactions).
 

@@ -1,16 +1,13 @@
 """Faults with topics' offsets that are not cured yet. Each test states what should hold."""
 
-import time
-
 import pytest
 from confluent_kafka import Producer
 
 from support.followed_topics import follow_a_topic_that_grew
 from support.harness import Cluster, eventually
-from support.own_topics import OneCopy
 from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, own_kafka  # noqa: F401
 from support.stalls import known_issue
-from support.topics import COUNTS, PROGRESS, Topic, once_each
+from support.topics import COUNTS, Topic
 
 
 @pytest.mark.xfail(reason="only a checksum of every message could show where the two histories part", strict=False)
@@ -38,21 +35,3 @@ def test_a_batch_that_is_too_large_to_expand_stops_no_other(tmp_path, kafka):
 def test_a_moved_key_keeps_its_newer_row_although_a_clock_is_slow(cluster, kafka):
     """See journal/bug-moved-keys-and-clocks.md."""
     assert cluster.sql(f"SELECT min(v) FROM {follow_a_topic_that_grew(cluster, kafka, 60_000)}") == [(1,)]
-
-
-@known_issue("only timestamps tell new messages from those that CREATE passed over")
-def test_old_dated_messages_below_the_start_of_a_restored_topic_count(tmp_path, own_kafka):
-    """See journal/bug-latest-start.md."""
-    with Cluster(tmp_path, workers=1) as cluster:
-        topic = OneCopy(own_kafka)
-        topic.write([0])
-        backup = topic.history()
-        topic.write([1])
-        topic.read_into(cluster, ", start = 'latest'")
-        cluster.stop()
-        topic.return_to(backup)
-        topic.producer.produce(topic.name, '{"n": 2}', timestamp=int(time.time() - 3600) * 1000)
-        topic.write([3])
-        cluster.start()
-        cluster.await_rows(PROGRESS, [(3, "")])
-        assert cluster.sql(COUNTS) == once_each([2, 3])

@@ -32,9 +32,10 @@ def check(cluster: Cluster, rounds: int) -> None:
 
 
 def check_altering(cluster: Cluster, rounds: int) -> None:
-    """The table has copied each message once, and copies each key's last once more when it is given a declaration."""
+    """The table has copied each message once. Every key has changed since the upgrade, so a declaration applies its last again."""
     records = "SELECT records FROM skewproof.streams WHERE stream = 'followed'"
     cluster.await_rows(records, [(rounds * (KEYS + 1),)])
     cluster.sql("ALTER TABLE followed SET (epoch = 'us')")
     cluster.await_rows(records, [(rounds * (KEYS + 1) + KEYS,)])
+    cluster.await_rows("SELECT error LIKE '%earlier release%' FROM followed_rejected", [(True,)])
     check(cluster, rounds)

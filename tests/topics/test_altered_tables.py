@@ -35,14 +35,15 @@ def test_a_declaration_applies_the_changes_that_were_rejected_for_lack_of_it(tmp
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", expected)
         topic.await_copied(cluster, table)
         records = f"SELECT records FROM skewproof.streams WHERE stream = '{table}'"
-        cluster.await_rows(records, [(4 + 4,)])
+        cluster.await_rows(records, [(4 + 5,)])
 
         cluster.crash()
         cluster.start()
         topic.send([change(6, 3000)])
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", [*expected, (6, 3)])
-        cluster.await_rows(records, [(4 + 4 + 1,)])
-        assert cluster.sql(f"SELECT count(*) FROM {table}_rejected") == [(4,)]
+        cluster.await_rows(records, [(4 + 5 + 1,)])
+        reasons = f"SELECT error LIKE '%no longer has%', count(*) FROM {table}_rejected GROUP BY 1 ORDER BY 1"
+        assert cluster.sql(reasons) == [(False, 4), (True, 1)]
 
 
 def test_an_altered_definition_can_be_run_again(cluster, kafka):
@@ -117,11 +118,11 @@ def test_altering_a_table_brings_back_no_row_whose_deletion_the_topic_has_droppe
         topic.send([(2, {"at": 1})], partition=1)
         cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
         assert cluster.sql(f"SELECT id FROM {table}") == [(2,)]
-        cluster.await_rows(f"SELECT kafka_partition FROM {table}_rejected WHERE error LIKE '%key_partition%'", [(1,)])
+        cluster.await_rows(f"SELECT kafka_partition FROM {table}_rejected WHERE error LIKE '%no longer has%'", [(0,)])
 
 
 @pytest.mark.parametrize("policy", ["delete", "compact"])
-def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_move(cluster, kafka, policy):
+def test_rejected_changes_before_a_hole_are_applied(cluster, kafka, policy):
     """An aborted transaction leaves the same hole as compaction does."""
     topic, now = Changes(kafka, partitions=2, settings={"cleanup.policy": policy}), int(time.time() * 1000)
     topic.send([(0, {"at": None})], timestamp=now - 4)
@@ -137,16 +138,12 @@ def test_changes_before_a_hole_are_applied_again_only_if_keys_are_said_not_to_mo
     table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP")
     topic.await_copied(cluster, table)
     cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
-    cluster.await_rows(f"SELECT id FROM {table} ORDER BY id", [(0,), (2,)])
-    cluster.await_rows(f"SELECT count(*) FROM {table}_rejected WHERE error LIKE '%key_partition%'", [(2,)])
-    cluster.sql(f"ALTER TABLE {table} SET (key_partition = 'fixed')")
     cluster.await_rows(f"SELECT count(*) FROM {table}", [(4,)])
 
 
-@pytest.mark.parametrize("partitioner", ["murmur2", "consistent", "fnv1a"])
-def test_a_topic_that_a_stock_partitioner_wrote_is_applied_again_whatever_it_has_dropped(cluster, kafka, partitioner):
+def test_what_a_trimmed_topic_still_holds_is_applied_again(cluster, kafka):
     topic, start = Changes(kafka, partitions=3), int(time.time() * 1000) - 10_000
-    producer = topic.new_producer({"partitioner": partitioner})
+    producer = topic.producer
     for key in range(1000):
         producer.produce(topic.name, '{"at": 1}', str(key**3), timestamp=start + key)
     assert producer.flush(PATIENCE) == 0
@@ -156,7 +153,61 @@ def test_a_topic_that_a_stock_partitioner_wrote_is_applied_again_whatever_it_has
     topic.delete_before(100)
     cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
     cluster.await_rows(f"SELECT count(*) FROM {table}", [(900,)])
-    assert cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE error LIKE '%key_partition%'") == []
+
+
+def test_a_rejected_change_does_not_bring_back_a_row_whose_deletion_is_gone(cluster, kafka):
+    """The deletion is the only message before its partition's start, so nothing shows what it was."""
+    topic = Changes(kafka, partitions=2)
+    topic.send([(1, {"at": 1}), (2, {"at": 1})], partition=1)
+    table = topic.table(cluster, "id INT PRIMARY KEY, at TIMESTAMP", "key_partition = 'fixed', remember_deletions = '0 seconds'")
+    topic.await_copied(cluster, table)
+    topic.send([(1, None)])
+    topic.await_copied(cluster, table)
+    topic.delete_before(1)
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
+    assert cluster.sql(f"SELECT id FROM {table}") == [(2,)]
+
+
+@pytest.mark.parametrize("options", ["", "version_column = 'n'", "version_column = '__source_lsn'"])
+def test_an_added_column_is_filled_from_the_topic_and_undoes_no_statement(cluster, kafka, options):
+    topic = Changes(kafka, partitions=2)
+    rows = [
+        {"id": 1, "n": 1, "w": 6},
+        {"id": 1, "n": 2, "w": 7},
+        {"id": 2, "n": 1, "w": 8},
+        {"id": 3, "n": 1},
+        {"id": 4, "n": "bad"},
+    ]
+    topic.send([(it["id"], {"op": "c", "after": it, "source": {"lsn": 100}}) for it in rows])
+    table = topic.table(cluster, "id INT PRIMARY KEY, n INT, __source_lsn BIGINT", options)
+    topic.await_copied(cluster, table)
+    cluster.sql(f"DELETE FROM {table} WHERE id = 2")
+    cluster.sql(f"UPDATE {table} SET n = 9, __source_lsn = 900 WHERE id = 3")
+    cluster.sql(f"ALTER TABLE {table} ADD w INT")
+    cluster.await_rows(f"SELECT w FROM {table} WHERE id = 1", [(7,)])
+    topic.send([(5, {"op": "c", "after": {"id": 5, "n": 1, "w": 1}, "source": {"lsn": 1000}})])
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(5,)])
+    assert cluster.sql(f"SELECT id, n, w FROM {table} ORDER BY id") == [(1, 2, 7), (3, 9, None), (5, 1, 1)]
+    assert cluster.sql(f"SELECT kafka_offset FROM {table}_rejected") == [(4,)]
+
+
+def test_a_column_that_takes_a_dropped_ones_name_stays_empty_when_another_is_added(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(1, {"v": 7, "w": 1})])
+    table = topic.table(cluster, "id INT PRIMARY KEY, v INT")
+    topic.await_copied(cluster, table)
+    for change in ("DROP v", "ADD v INT", "ADD w INT"):
+        cluster.sql(f"ALTER TABLE {table} {change}")
+    cluster.await_rows(f"SELECT error LIKE '%of the same name%' FROM {table}_rejected", [(True,)])
+    topic.await_copied(cluster, table)
+    assert cluster.sql(f"SELECT id, v FROM {table}") == [(1, None)]
+
+
+def test_only_its_copier_writes_a_tables_origins(cluster, kafka):
+    table = Changes(kafka).table(cluster, "id INT PRIMARY KEY")
+    with pytest.raises(psycopg.Error, match="only the copier"):
+        cluster.sql(f"""INSERT INTO "{table}#origins" (key_hash, revision) VALUES ('a', 1)""")
 
 
 def test_a_message_that_follows_an_alter_fills_the_new_column(cluster, kafka):
@@ -204,8 +255,8 @@ def test_a_deletion_under_a_wider_key_leaves_another_row_alone(cluster, kafka):
     cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(2,)])
 
 
-def test_a_second_reading_shuts_out_the_first_before_it_scans(cluster, kafka):
-    """What the first saved during the scan would be replaced by older changes. This scan waits for the registry."""
+def test_a_second_reading_shuts_out_the_first_before_it_reads(cluster, kafka):
+    """What the first saved meanwhile would be taken for new, and replace later changes. This one waits for the registry."""
     with Registry() as registry:
         registry.add("a", {"schema": '{"type": "record", "name": "a", "fields": [{"name": "id", "type": "int"}]}'})
         topic = Changes(kafka)
@@ -242,6 +293,6 @@ def test_no_row_goes_back_if_the_registry_has_lost_the_schema_of_its_last_change
         topic.await_copied(cluster, table)
         registry.schemas.pop()
         cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
-        cluster.await_rows(f"SELECT min(kafka_offset) FROM {table}_rejected", [(0,)])
+        cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected", [(1,)])
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT id, v FROM {table}") == [(1, 2)]

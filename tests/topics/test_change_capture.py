@@ -10,6 +10,8 @@ import uuid
 from pathlib import Path
 
 import pytest
+from confluent_kafka import Consumer, TopicPartition
+from confluent_kafka.admin import NewPartitions
 
 from support.change_events import create
 from support.harness import PATIENCE, ROOT, Cluster, eventually, reserve_port
@@ -156,6 +158,69 @@ def test_debezium_keeps_a_view_equal_to_postgresqls_own_answer_across_a_restart_
                 await_same_answers(server, cluster)
         for table in TABLES:
             assert cluster.sql(f"SELECT * FROM {table}_rejected") == []
+
+
+COMPACTED = {"cleanup.policy": "compact", "min.cleanable.dirty.ratio": "0", "segment.ms": "100"}
+CHURN = [
+    "INSERT INTO hosts (id, load) SELECT n, nextval('ids') FROM generate_series(0, 199) n WHERE random() < 0.5 ON CONFLICT DO NOTHING",
+    "UPDATE hosts SET load = nextval('ids') WHERE random() < 0.3",
+    "UPDATE hosts SET id = nextval('ids') + 1000 WHERE random() < 0.05",
+    "DELETE FROM hosts WHERE random() < 0.2",
+]
+
+
+def test_a_table_equals_its_source_through_kills_compaction_added_partitions_and_changed_columns(tmp_path, kafka):
+    copy_jars(tmp_path)
+    prefix = f"shop-{uuid.uuid4().hex}"
+    topic = Topic(kafka, partitions=1, name=f"{prefix}.public.hosts", settings=COMPACTED)
+    with (
+        Postgres("wal_level=logical", port=reserve_port()) as server,
+        server.connect() as source,
+        Cluster(tmp_path / "cluster", "--gateways", 2, "--checkpoint-interval-ms", 500) as cluster,
+        contextlib.closing(Consumer({**topic.connection, "group.id": "unused", "enable.auto.commit": False})) as consumer,
+    ):
+
+        def churn(*more):
+            for statement in [*more, *CHURN]:
+                source.execute(statement)
+
+        def await_same(columns):
+            query = f"SELECT {columns} FROM hosts ORDER BY id"
+            cluster.await_rows(query, source.execute(query).fetchall())
+
+        def is_compacted():
+            churn()
+            consumer.assign([TopicPartition(topic.name, 0, 0)])
+            return consumer.poll(PATIENCE).offset() > 0
+
+        source.execute("CREATE SEQUENCE ids; CREATE TABLE hosts (id INT PRIMARY KEY, load INT); SELECT setseed(0.5)")
+        create(cluster, f"CREATE TABLE hosts (id INT PRIMARY KEY, load INT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        churn()
+        with debezium(tmp_path, kafka, server, prefix, schemas="false"):
+            eventually(lambda: is_streaming(server))
+            churn("UPDATE hosts SET load = 0")
+            eventually(is_compacted)
+            await_same("id, load")
+            # The source has each column first, and the keys move while the cluster is down.
+            churn("ALTER TABLE hosts ADD rack INT", "UPDATE hosts SET rack = id % 7 WHERE id % 2 = 0")
+            cluster.crash()
+        topic.admin.create_partitions([NewPartitions(topic.name, 3)])[topic.name].result()
+        with debezium(tmp_path, kafka, server, prefix, schemas="false"):
+            churn("UPDATE hosts SET rack = -id WHERE id % 3 = 0")
+            cluster.start()
+            await_same("id, load")
+            cluster.sql("ALTER TABLE hosts ADD rack INT")
+            churn()
+            cluster.crash()
+            cluster.start()
+            await_same("id, load, rack")
+            cluster.sql("ALTER TABLE hosts RENAME rack TO shelf")
+            cluster.sql("ALTER TABLE hosts ADD seen TIMESTAMP")
+            churn("ALTER TABLE hosts RENAME rack TO shelf", "ALTER TABLE hosts ADD seen TIMESTAMP", "UPDATE hosts SET seen = now() WHERE id < 99")
+            eventually(lambda: cluster.sql("SELECT 1 FROM hosts_rejected WHERE error LIKE '%say epoch%'"))
+            cluster.sql("ALTER TABLE hosts SET (epoch = 'us')")
+            churn()
+            await_same("id, load, shelf, seen")
 
 
 KINDS = "id INT PRIMARY KEY, coarse TIMESTAMP{}, fine TIMESTAMP, price DECIMAL(10,2), amount NUMERIC, document JSONB, day DATE, code UUID"

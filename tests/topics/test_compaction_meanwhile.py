@@ -96,7 +96,4 @@ def test_a_moved_key_stays_deleted_if_its_tombstone_goes_during_a_second_reading
         cluster.start()
         topic.send([(5, row(1))])
         topic.await_copied(cluster, table)
-        cluster.await_rows(
-            f"SELECT kafka_partition FROM {table}_rejected WHERE kafka_partition = 0 AND error LIKE '%not applied again%'", [(0,)]
-        )
         assert cluster.sql(f"SELECT min(id) FROM {table}") == [(2,)]

@@ -47,9 +47,9 @@ def moves(old: int, new: int, value: str | None, lsn: int) -> list[Event]:
     return [("leaves", {"id": old, "v": value}, lsn), ("arrives", {"id": new, "v": value}, lsn)]
 
 
-@pytest.mark.parametrize("values", ["abc", pytest.param("aaa", marks=pytest.mark.xfail(reason="only values tell rows apart"))])
+@pytest.mark.parametrize("values", ["abc", "aaa"])
 def test_rows_that_shift_under_a_deferrable_key_all_stay(cluster: Cluster, kafka: Kafka, values: str) -> None:
-    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
+    table = Followed(cluster, kafka, "TEXT")
     table.after(*(("r", {"id": at, "v": it}, 1) for at, it in enumerate(values, 1)))
     shifted = table.after(*(event for at, it in enumerate(values, 1) for event in moves(at, at + 1, it, 1 + at)))
     assert shifted == list(enumerate(values, 2))

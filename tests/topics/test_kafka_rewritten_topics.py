@@ -176,3 +176,20 @@ def test_a_topic_is_copied_over_a_link_on_which_each_fetch_takes_seconds(tmp_pat
         topic.connection = {"bootstrap.servers": relays.bootstrap}
         topic.read_into(cluster)
         cluster.await_rows(COUNTS, once_each(range(9)))
+
+
+def test_old_dated_messages_below_the_start_of_a_restored_topic_count(tmp_path, own_kafka):
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic = OneCopy(own_kafka)
+        topic.write([0])
+        backup = topic.history()
+        topic.write([1])
+        topic.read_into(cluster, ", start = 'latest'")
+        cluster.stop()
+        topic.return_to(backup)
+        topic.producer.produce(topic.name, '{"n": 2}', timestamp=int(time.time() - 3600) * 1000)
+        topic.write([3])
+        cluster.start()
+        cluster.await_rows(PROGRESS, [(3, "")])
+        assert cluster.sql(COUNTS) == once_each([2, 3])
+        cluster.await_rows("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%before the stream began%'", [(1,)])

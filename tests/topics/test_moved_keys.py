@@ -101,7 +101,7 @@ def test_an_older_change_that_is_committed_late_is_rejected(tmp_path, kafka, res
 
 
 @pytest.mark.parametrize("is_made_first", [True, False], ids=["running", "starting"])
-def test_an_open_transaction_is_not_passed_by_more_than_is_remembered(cluster, kafka, is_made_first):
+def test_an_open_transaction_holds_no_other_partition_back_and_undoes_nothing(cluster, kafka, is_made_first):
     topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
     table = topic.table(cluster, COLUMNS) if is_made_first else None
     slow = topic.new_producer({"transactional.id": topic.name, "transaction.timeout.ms": 600_000})
@@ -111,8 +111,7 @@ def test_an_open_transaction_is_not_passed_by_more_than_is_remembered(cluster, k
     assert slow.flush(PATIENCE) == 0
     topic.send([(key, {"v": 1}) for key in range(20_000)], partition=1, timestamp=now)
     table = table or topic.table(cluster, COLUMNS)
-    state = f"SELECT source_state, records >= 8192 FROM skewproof.streams WHERE stream = '{table}'"
-    cluster.await_rows(state, [("behind", True)])
+    cluster.await_rows(f"SELECT count(*) FROM {table}", [(20_000,)])
     slow.commit_transaction(PATIENCE)
     topic.written += 2
     topic.await_copied(cluster, table)
@@ -181,9 +180,8 @@ def test_an_older_change_loses_however_many_offsets_late_it_is(cluster, kafka, i
         topic.delete_before(100)
     topic.send([(1, {"v": 0}), (-1, {"v": 0})], partition=1, timestamp=start)
     topic.await_copied(cluster, table)
-    assert cluster.sql(f"SELECT sum(v), min(id) FROM {table}") == [(30_000, 0 if is_dropped else -1)]
-    why, count = ("key_partition", 2) if is_dropped else ("offset 1 of partition 0", 1)
-    cluster.await_rows(f"SELECT error LIKE '%{why}%' FROM {table}_rejected", [(True,)] * count)
+    assert cluster.sql(f"SELECT sum(v), min(id) FROM {table}") == [(30_000, -1)]
+    cluster.await_rows(f"SELECT error LIKE '%offset 1 of partition 0%' FROM {table}_rejected", [(True,)])
 
 
 def test_the_sources_own_clock_outranks_those_of_two_producers(cluster, kafka):
@@ -201,3 +199,12 @@ def test_the_rejects_say_whenever_producers_timestamps_order_a_moved_key(cluster
     table = follow_a_topic_that_grew(cluster, kafka, slow_millis)
     doubts = f"SELECT kafka_partition, error LIKE '%clocks disagree%' FROM {table}_rejected"
     cluster.await_rows(doubts, [(0 if slow_millis else 1, True)])
+
+
+def test_a_move_that_is_written_after_its_row_was_copied_needs_no_notice(cluster, kafka):
+    topic = Changes(kafka, partitions=2)
+    table = topic.table(cluster, COLUMNS)
+    for v in range(2):
+        topic.send([(1, {"v": v})], partition=v)
+        cluster.await_rows(f"SELECT v FROM {table}", [(v,)])
+    assert cluster.sql(f"SELECT error FROM {table}_rejected") == []

@@ -16,6 +16,11 @@ pub fn placed_as<'a>(stream: &Stream, producer: &'a Producer) -> &'a Producer {
 /// The home of `producer` among so many `partitions`. Records that are numbered by their place in a
 /// partition keep the home that they had when their stream was created.
 pub fn home_of(state: &ControlState, stream: &Stream, producer: &Producer, partitions: u32) -> u32 {
+    // A row and its origin are saved in one entry.
+    let stream = state
+        .catalog
+        .table_of_origins(stream)
+        .map_or(stream, |it| it);
     let producer = placed_as(stream, producer);
     let first = state
         .widenings

@@ -137,7 +137,17 @@ impl Client {
         let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
-        if !requests.iter().all(|it| known.fits(it.batch.schema_ref())) {
+        if let Some(table) = state.catalog.table_of_origins(known) {
+            let why = format!("only the copier of \"{}\" writes its origins", table.name);
+            return Err(Refusal::Overloaded(why));
+        }
+        // A copier's origins come after its table's records.
+        let origins = state.catalog.origins_of(known);
+        let fits = |it: &Records| {
+            let own = origins.filter(|origins| origins.id == it.stream);
+            own.unwrap_or(known).fits(it.batch.schema_ref())
+        };
+        if !requests.iter().all(fits) {
             let why = format!("the records do not fit the columns of \"{}\"", known.name);
             return Err(Refusal::Unknown(why));
         }
@@ -151,9 +161,14 @@ impl Client {
         let refusal = self.refusal(
             &state,
             known,
-            requests.iter().map(|it| &it.batch),
+            (requests.iter().filter(|it| it.stream == stream)).map(|it| &it.batch),
             deletions,
         );
+        let refusal = refusal.or_else(|| {
+            let origins = origins.filter(|it| requests.iter().any(|own| own.stream == it.id))?;
+            let own = requests.iter().filter(|it| it.stream == origins.id);
+            self.refusal(&state, origins, own.map(|it| &it.batch), deletions)
+        });
         let saving = match refusal {
             Some(why) => Err(Refusal::Overloaded(why)),
             None => self.0.appender.submit(partition, requests, in_turn),

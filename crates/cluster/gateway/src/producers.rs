@@ -51,7 +51,7 @@ pub fn rows(
     catalog: &Catalog,
     producers: Vec<Progress>,
 ) -> impl Iterator<Item = ((u64, Producer), Row)> + use<> {
-    let names: Map<u64, Value> = (catalog.streams())
+    let names: Map<u64, Value> = (catalog.listed_streams())
         .filter(|stream| catalog.sinks.is_empty() || stream.name != skewproof_query::OUTBOX)
         .map(|stream| (stream.id, Value::Text(stream.name.as_str().into())))
         .collect();

@@ -211,7 +211,7 @@ fn assess(
             source: stream.topic.as_ref().map(|_| SourceHealth::of(copying)),
         }
     };
-    catalog.streams().map(health).collect()
+    catalog.listed_streams().map(health).collect()
 }
 
 impl SourceHealth {

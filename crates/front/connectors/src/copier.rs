@@ -32,7 +32,6 @@ use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::changes::Changes;
 use crate::checks::Checks;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
@@ -40,15 +39,14 @@ use crate::feed::Feed;
 use crate::gathering::{Gathering, Partition};
 use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::Lookups;
+use crate::origins::Ledger;
 use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
-use crate::recent::Recent;
 use crate::registered::Transcoder;
-use crate::scan::Scanned;
-use crate::sequence::{Earlier, Sequence};
-use crate::stretch::{Stretch, is_granted};
+use crate::sequence::Sequence;
+use crate::stretch::{Stretch, add_origins, is_granted};
 use crate::topics::{Access, BROKER_TIMEOUT};
-use crate::{Share, Topics, holes, latest, reread, rows};
+use crate::{Share, Topics, holes, latest, readings, rows};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
@@ -56,6 +54,8 @@ const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 /// A copier whose gateway has seen no new version for this long says that it fails, so that another takes over.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
+/// A table that lacks some origins [recalls](Ledger::recall) about so many changes, as its release did.
+const RECALLED: u64 = 1 << 18;
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -64,6 +64,8 @@ pub struct Copier {
     runtime: Handle,
     stream: Arc<Stream>,
     rejects: Arc<Stream>,
+    /// Present for a table.
+    origins: Option<Arc<Stream>>,
     topic: Topic,
     topics: Topics,
     share: Share,
@@ -92,12 +94,6 @@ impl Running {
 enum Ended {
     StoppedOrChanged,
     StartedTooLate,
-}
-
-/// What an attempt goes on from.
-struct Start {
-    progress: Vec<Progress>,
-    scanned: Scanned,
 }
 
 struct Stop(mpsc::Receiver<()>);
@@ -142,6 +138,7 @@ impl Copier {
             runtime: Handle::current(),
             stream: stream.clone(),
             rejects: rejects.clone(),
+            origins: catalog.origins_of(stream).cloned(),
             topics: topics.clone(),
             state: watch::Sender::new(None),
             topic,
@@ -207,9 +204,7 @@ impl Copier {
             bail!("partition {partition} has no leader");
         }
         let mut lag = Lag::connect(access, description.partitions)?;
-        let Some(start) = self.start_of(access, description, &mut lag, stop)? else {
-            return Ok(Ended::StoppedOrChanged);
-        };
+        let progress = self.progress(description)?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let (saved, ends) = (&watch::Sender::default(), lag.newest.subscribe());
         std::thread::scope(|scope| {
@@ -224,7 +219,7 @@ impl Copier {
                 (access, readers),
                 &mut lookups,
                 description,
-                start,
+                &progress,
                 distance,
             )?;
             saved.send_replace(gathering.starts());
@@ -249,6 +244,7 @@ impl Copier {
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
             let may_save = |gathering: &mut Gathering| {
+                self.compare_with_origins(description, gathering)?;
                 Ok(self.compare_with_rows(description, gathering)?
                     && is_unchanged()?
                     && self.claim_spans(description, gathering, stop)?)
@@ -277,48 +273,6 @@ impl Copier {
             }
         }
         Ok(())
-    }
-
-    /// `None` if the copier is stopped while it scans for a [second reading](reread).
-    fn start_of(
-        &self,
-        access: Access,
-        topic: &Description,
-        lag: &mut Lag,
-        stop: &Stop,
-    ) -> Result<Option<Start>> {
-        let progress = self.progress(topic)?;
-        // Until the earlier readings are closed, they can add changes that a scan would miss.
-        let resume = |it| Stretch::resume((topic.id, it), self.topic.rereads, &progress, 0);
-        let has_begun = |it| resume(it).is_ok_and(|it| !it.closes_readings());
-        let is_due = self.topic.rereads > 0 && self.partitions(topic).all(has_begun);
-        let Some(changes) = Changes::new(&self.stream).filter(|_| is_due) else {
-            let scanned = Scanned::default();
-            return Ok(Some(Start { progress, scanned }));
-        };
-        let (mut measured, mut transcoder) = (Instant::now(), lock(&self.transcoder));
-        let readers = (&changes, transcoder.as_mut());
-        let rejections = || {
-            let listed = async {
-                tokio::time::timeout(
-                    PROGRESS_TIMEOUT,
-                    rows::rejections(&self.client, &self.stream),
-                )
-                .await?
-            };
-            self.runtime.block_on(listed).unwrap_or_default()
-        };
-        let scanned = reread::scan(access, topic, &progress, readers, rejections, |starts| {
-            if measured.elapsed() > MEASURING_INTERVAL {
-                let ours = starts.iter().filter(|it| self.holds(*it.0));
-                let ours = Saved::from_iter(ours.map(|(at, offset)| (*at, *offset)));
-                self.report(lag.measure(|| ours.clone()));
-                measured = Instant::now();
-            }
-            !stop.comes_within(Duration::ZERO)
-        })?;
-        let progress = self.progress(topic)?;
-        Ok(scanned.map(|scanned| Start { progress, scanned }))
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
@@ -393,12 +347,14 @@ impl Copier {
 
     /// Returns false if the copier was stopped first.
     fn save_gathered(&self, gathering: &mut Gathering, stop: &Stop) -> Result<bool> {
-        let (mut bad, mut good) = (Vec::new(), Vec::new());
-        for stretch in gathering.stretches() {
-            let sorted = stretch.take(&self.stream, &self.rejects)?;
-            bad.push(sorted.bad);
-            good.push(sorted.good);
+        let sorted = (gathering.stretches()).map(|it| it.take(&self.stream, &self.rejects));
+        let mut sorted = sorted.collect::<Result<Vec<_>>>()?;
+        if let Some((ledger, origins)) = gathering.ledger.as_mut().zip(self.origins.as_ref()) {
+            let now = holes::now().as_millis() as u64;
+            add_origins(&mut sorted, ledger, [&self.stream, origins], now)?;
         }
+        let (bad, mut good): (Vec<_>, Vec<_>) =
+            sorted.into_iter().map(|it| (it.bad, it.good)).unzip();
         // A change is skipped if another partition's supersedes it, so both go in one entry.
         if self.stream.table.as_ref().is_some_and(Table::is_ordered) {
             good = vec![good.into_iter().flatten().collect()];
@@ -443,11 +399,37 @@ impl Copier {
         Ok(shown.context("the cluster does not say what it has copied")??)
     }
 
+    /// Leaves out the gathered changes that are older than their keys' [origins](crate::origins).
+    fn compare_with_origins(&self, topic: &Description, gathering: &mut Gathering) -> Result<()> {
+        let Some((mut ledger, origins)) = gathering.ledger.take().zip(self.origins.as_ref()) else {
+            return Ok(());
+        };
+        let mut messages = gathering.messages();
+        self.runtime.block_on(async {
+            if ledger.must_forget(&messages) {
+                self.until_shown(topic).await?;
+                ledger.forget();
+            }
+            let keys = ledger.unknown_among(&messages);
+            let found = rows::origins(&self.client, origins, &keys).await?;
+            ledger.learn(keys.into_iter().zip(found));
+            ledger.judge(&mut messages, holes::now().as_millis() as u64);
+            messages.retain(|it| it.needs_row);
+            let keys = Vec::from_iter(messages.iter().filter_map(|it| it.key()));
+            let rows = rows::existing(&self.client, &self.stream, &keys).await?;
+            for it in messages {
+                it.is_passed_over = it.key().is_none_or(|key| !rows.contains_key(key));
+            }
+            anyhow::Ok(())
+        })?;
+        gathering.ledger = Some(ledger);
+        Ok(())
+    }
+
     /// Rejects each gathered change whose doubts its row confirms. Returns false if the row may be one
     /// which another gateway has just copied from the same messages.
     fn compare_with_rows(&self, topic: &Description, gathering: &mut Gathering) -> Result<bool> {
-        let messages = gathering.stretches().flat_map(Stretch::messages);
-        let Some(checks) = Checks::among(messages.collect(), &self.stream)? else {
+        let Some(checks) = Checks::among(gathering.messages(), &self.stream)? else {
             return Ok(true);
         };
         let (keys, mut rows) = (checks.keys(), rows::Rows::new());
@@ -469,28 +451,29 @@ impl Copier {
         (access, readers): (Access<'a>, &'a Readers),
         lookups: &mut Lookups,
         topic: &Description,
-        from: Start,
+        progress: &[Progress],
         distance: u64,
     ) -> Result<(Gathering, Feed<'a>)> {
-        let (progress, rereads) = (&from.progress[..], self.topic.rereads);
+        let rereads = self.topic.rereads;
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
         let mut likely = BTreeMap::new();
         let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
         let asked_at = holes::now();
         let mut held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
-        let ever = reread::pasts(progress, topic.id, 0..u32::from(rereads) + 1);
-        let cut = latest::keep_wanted(readers.any(), (&self.topic, topic.id), &ever, &mut held)?;
+        let ever = readings::pasts(progress, topic.id, 0..u32::from(rereads) + 1);
+        let cut = latest::keep_wanted(
+            (readers.any(), lookups),
+            (&self.topic, topic.id),
+            &ever,
+            &mut held,
+        )?;
         let is_merged = self.is_in_order() && held.len() > 1;
-        let (times, may_move) = (
-            distance / overlap::STEP,
-            !self.topic.spelling.has_fixed_keys,
-        );
-        let mut recent = is_merged.then(|| Recent::new(held.len(), times, may_move));
-        let copied = reread::pasts(progress, topic.id, rereads.into()..u32::from(rereads) + 1);
-        let pasts = reread::pasts(progress, topic.id, 0..rereads.into());
+        let pasts = readings::pasts(progress, topic.id, 0..rereads.into());
         let tombstone_life = LazyCell::new(|| holes::tombstone_life(access));
-        let depth = recent.as_ref().map_or(0, |it| it.depth as u64);
-        let distance = distance.saturating_add(depth);
+        let distance = match is_merged && !self.topic.has_all_origins {
+            true => distance.saturating_add((RECALLED / held.len() as u64).clamp(256, 8192)),
+            false => distance,
+        };
         for (&partition, offsets) in &held {
             let mut stretch =
                 Stretch::resume((topic.id, partition), rereads, progress, offsets.start)?;
@@ -499,17 +482,19 @@ impl Copier {
             }
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
-            if self.stream.table.is_some()
-                && copied.get(&partition).or(pasts.get(&partition)).is_some()
-            {
+            if let Some(past) = pasts.get(&partition).filter(|_| stretch.closes_readings()) {
+                let why = [
+                    (!self.topic.has_all_origins).then_some(readings::NOT_RECORDED),
+                    (past.first < offsets.start).then_some(readings::NO_LONGER_HELD),
+                ];
+                if let Some(why) = why.into_iter().flatten().next() {
+                    stretch.give_notice(offsets.start.saturating_sub(1), why.into())?;
+                }
+            }
+            if self.stream.table.is_some() && ever.contains_key(&partition) {
                 stretch.watch_backlog(asked_at, offsets.end, |wait| wait > *tombstone_life);
             }
             starts.insert(partition, start);
-            if let Some((recent, past)) = recent.as_mut().zip(copied.get(&partition))
-                && past.first < start
-            {
-                recent.start_after(partition, past.latest_millis, offsets.start < start);
-            }
             likely.extend((stretch.history.likely_lookups(start)).map(|it| (partition, it)));
             partitions.insert(partition, Partition::new(stretch, overlap));
         }
@@ -519,20 +504,12 @@ impl Copier {
                 .entry(partition)
                 .and_modify(|it| it.known = known);
         }
-        let earlier = Earlier {
-            scanned: from.scanned,
-            pasts,
-        };
-        let sequence =
-            Sequence::resume(&self.stream, topic, progress, highest_lsn, recent, earlier);
-        let gathering = Gathering::new(partitions, sequence);
+        let sequence = Sequence::resume(&self.stream, topic.id, progress, highest_lsn);
+        let mut gathering = Gathering::new(partitions, sequence);
+        gathering.ledger = (self.origins.as_ref())
+            .map(|origins| Ledger::new((&self.stream, &self.topic), origins, topic.id, progress));
         let feed = match is_merged {
-            true => Feed::merged(
-                reading,
-                access,
-                &gathering.starts(),
-                Recent::usual_depth(held.len()) as u64,
-            )?,
+            true => Feed::merged(reading, access, &gathering.starts())?,
             false => Feed::as_fetched(reading),
         };
         Ok((gathering, feed))

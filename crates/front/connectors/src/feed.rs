@@ -12,16 +12,13 @@ use crate::agreement::Fingerprint;
 use crate::breaks::TopicConsumer;
 use crate::changes::{KEY_UPDATE_HEADERS, Raw};
 use crate::describe::has_header;
-use crate::horizon::Horizon;
 use crate::merge::{Merge, Waiting};
-use crate::readers::{Reading, SEES_UNCOMMITTED, offsets_of};
+use crate::readers::{Reading, offsets_of};
 use crate::registered::Transcoder;
 use crate::topics::Access;
 
 /// The brokers are asked where the partitions end no more often than this.
 const ROUND_INTERVAL: Duration = Duration::from_millis(20);
-/// While a transaction is open, they are asked this often even if no message waits.
-const HORIZON_INTERVAL: Duration = Duration::from_millis(200);
 /// How long a round waits for offsets that the consumers, at a partition's end, have not been given.
 /// Compaction can leave a partition with such offsets for ever.
 const EMPTY_TAIL_PATIENCE: Duration = Duration::from_secs(2);
@@ -32,6 +29,8 @@ pub struct Fetched<'a> {
     pub fingerprint: Fingerprint,
     pub millis: Option<i64>,
     pub is_dated_by_broker: bool,
+    /// When its round of a merge began, by this gateway's clock.
+    pub round_millis: u64,
     /// [`Reading::breaks`] when it came.
     pub breaks: u64,
     key: Option<Cow<'a, [u8]>>,
@@ -49,6 +48,7 @@ impl<'a> Fetched<'a> {
             fingerprint,
             millis: message.timestamp().to_millis(),
             is_dated_by_broker: matches!(message.timestamp(), Timestamp::LogAppendTime(_)),
+            round_millis: 0,
             breaks,
             key: message.key().map(Cow::from),
             value: message.payload().map(Cow::from),
@@ -65,6 +65,7 @@ impl<'a> Fetched<'a> {
             fingerprint,
             millis: None,
             is_dated_by_broker: false,
+            round_millis: 0,
             breaks: 0,
             key: raw.key.map(Cow::from),
             value: raw.value.map(Cow::from),
@@ -92,14 +93,9 @@ impl<'a> Fetched<'a> {
         Ok(())
     }
 
-    /// The key as the topic has it.
-    pub fn stored_key(&self) -> Option<&[u8]> {
-        self.key.as_deref()
-    }
-
     pub fn raw(&self) -> Raw<'_> {
         Raw {
-            key: self.json_key.as_deref().or(self.stored_key()),
+            key: self.json_key.as_deref().or(self.key.as_deref()),
             value: self.value.as_deref(),
             updates_key: self.updates_key,
         }
@@ -131,13 +127,12 @@ pub struct Feed<'a> {
 
 struct Merging<'a> {
     merge: Merge<Fetched<'static>>,
-    horizon: Horizon,
-    /// They ask how far the partitions are written, and committed. They fetch nothing, so their questions
-    /// do not wait behind a fetch.
-    askers: [TopicConsumer; 2],
+    /// It asks where the partitions end. It fetches nothing, so its questions do not wait behind a fetch.
+    asker: TopicConsumer,
     topic: &'a str,
     partitions: Vec<i32>,
     round_began: Instant,
+    round_millis: u64,
     /// Since when the round has waited for each partition and end that may have nothing before it.
     awaited_since: BTreeMap<(i32, u64), Instant>,
 }
@@ -150,21 +145,19 @@ impl<'a> Feed<'a> {
         }
     }
 
-    /// Merges partitions that have been `copied` up to these offsets. Of each, `depth` messages are
-    /// [remembered](crate::recent).
+    /// Merges partitions that have been `copied` up to these offsets.
     pub fn merged(
         reading: Reading<'a>,
         access: Access<'a>,
         copied: &BTreeMap<i32, u64>,
-        depth: u64,
     ) -> Result<Self> {
         let merging = Some(Merging {
             merge: Merge::new(copied),
-            horizon: Horizon::new(depth),
-            askers: [access.connect(&[SEES_UNCOMMITTED])?, access.connect(&[])?],
+            asker: access.connect(&[])?,
             topic: &access.topic.name,
             partitions: copied.keys().copied().collect(),
             round_began: Instant::now(),
+            round_millis: 0,
             awaited_since: BTreeMap::new(),
         });
         Ok(Self { reading, merging })
@@ -211,20 +204,20 @@ impl Merging<'_> {
                 reading.set_paused(partition, is_full)?;
             }
             if let Some(message) = self.merge.pop() {
-                return Ok(Some(message));
+                let round_millis = self.round_millis;
+                return Ok(Some(Fetched {
+                    round_millis,
+                    ..message
+                }));
             }
             let until = match self.merge.needs_round() {
                 true => deadline.min(self.round_began + ROUND_INTERVAL),
-                false if self.merge.is_round_over() && self.horizon.is_held_back() => {
-                    deadline.min(self.round_began + HORIZON_INTERVAL)
-                }
                 false => deadline,
             };
             if until <= now {
-                let ask = |it| offsets_of(it, self.topic, &self.partitions, Offset::End);
-                let (written, committed) = (ask(&self.askers[0])?, ask(&self.askers[1])?);
-                self.merge.begin_round(committed.clone());
-                self.merge.stop_at(self.horizon.limit(written, committed));
+                let ends = offsets_of(&self.asker, self.topic, &self.partitions, Offset::End)?;
+                self.merge.begin_round(ends);
+                self.round_millis = crate::holes::now().as_millis() as u64;
                 self.round_began = Instant::now();
             } else if let Some((fingerprint, message)) = reading.next(until)? {
                 let fetched = Fetched::new(&message, fingerprint, reading.breaks());

@@ -12,6 +12,7 @@ use crate::feed::{Feed, Fetched};
 use crate::lag::{Ends, Saved};
 use crate::lookups::{Known, Lookups};
 use crate::message::{Message, most_messages};
+use crate::origins::Ledger;
 use crate::overlap::Overlap;
 use crate::registered::Transcoder;
 use crate::sequence::Sequence;
@@ -54,6 +55,8 @@ pub struct Gathering {
     records: Records,
     /// The suspicions that the rejects have been told.
     voiced: BTreeSet<&'static str>,
+    /// Present for a table.
+    pub ledger: Option<Ledger>,
 }
 
 impl Gathering {
@@ -63,6 +66,7 @@ impl Gathering {
             sequence,
             records: Records::default(),
             voiced: BTreeSet::new(),
+            ledger: None,
         }
     }
 
@@ -74,9 +78,6 @@ impl Gathering {
         lookups: &mut Lookups,
         mut transcoder: Option<&mut Transcoder>,
     ) -> Result<()> {
-        if let Some(sequence) = &mut self.sequence {
-            sequence.begin_fetch(crate::holes::now().as_millis() as u64);
-        }
         let (most, mut count, mut bytes) = (most_messages(stream), 0, 0);
         let scales = Scales::new(stream);
         let mut unpaired = BTreeSet::new();
@@ -112,8 +113,11 @@ impl Gathering {
             let source = &mut lookups.of(fetched.partition, std::mem::take(&mut it.known));
             let is_new = it.stretch.push(fetched.fingerprint, source, read)?.is_new();
             it.overlap.meet(!is_new);
-            if let Some(sequence) = self.sequence.as_mut().filter(|_| !is_new) {
-                sequence.pass_over(&fetched);
+            if let Some(sequence) = self.sequence.as_mut().filter(|_| !is_new)
+                && let Some((copied, ledger)) =
+                    sequence.pass_over(&fetched).zip(self.ledger.as_mut())
+            {
+                ledger.recall(&copied);
             }
             Ok((count < most && bytes < FULL_BYTES, !unpaired.is_empty()))
         };
@@ -157,6 +161,14 @@ impl Gathering {
         }
     }
 
+    /// Those that are not passed over, in the order in which they were gathered.
+    pub fn messages(&mut self) -> Vec<&mut Message> {
+        let mut messages = Vec::from_iter(self.stretches().flat_map(Stretch::messages));
+        messages.retain(|it| !it.is_passed_over);
+        messages.sort_by_key(|it| it.turn);
+        messages
+    }
+
     pub fn stretches(&mut self) -> impl Iterator<Item = &mut Stretch> {
         self.partitions.values_mut().map(|it| &mut it.stretch)
     }
@@ -168,10 +180,6 @@ impl Gathering {
 
     pub fn has_started_too_late(&self) -> bool {
         (self.partitions.values()).any(|it| it.overlap == Overlap::TooShort)
-            || self
-                .sequence
-                .as_ref()
-                .is_some_and(Sequence::needs_more_history)
     }
 
     /// Whether no partition has been rewritten among the messages that have been gathered from it.

@@ -144,6 +144,9 @@ impl History {
                 | TopicNote::Notices
                 | TopicNote::HighestVersion
                 | TopicNote::CopiedAt
+                | TopicNote::Unkeyed
+                | TopicNote::FirstDeletion
+                | TopicNote::LatestDeletion
                 | TopicNote::Floor(_)
                 | TopicNote::Several(_) => {}
             }
@@ -220,6 +223,16 @@ impl History {
                 );
             }
             span = self.begin(message, message.offset, true);
+        }
+        let is_later = |(span, copied): (&Span, &Copied)| {
+            let last = copied.last.map(|it| unpack_last(it).0);
+            span.epoch > message.epoch && last.is_some_and(|it| it < message.offset)
+        };
+        if previous.is_none() && self.spans.iter().any(is_later) {
+            self.doubt = self.doubt.or(Some(
+                "the partition has gone back to an earlier leader epoch, and has deleted all before this \
+                 offset; if it was restored, the new messages there were missed",
+            ));
         }
         let numbers = self.next(span)?..number + 1;
         let copied = self.spans.entry(span).or_default();

@@ -12,7 +12,6 @@ use rdkafka::admin::{AdminClient, AdminOptions, ResourceSpecifier};
 use rdkafka::client::DefaultClientContext;
 
 use crate::agreement::Fingerprint;
-use crate::reread::Past;
 use crate::topics::{Access, BROKER_TIMEOUT};
 
 const IN_AN_OLD_BACKLOG: &str = "the table was further behind in this partition than the \
@@ -78,7 +77,7 @@ impl Backlog {
 
 /// Looks out for a hole among some of a partition's offsets.
 pub struct Watch {
-    unread: Past,
+    unread: Range<u64>,
     /// What the rejects say of one.
     pub notice: &'static str,
 }
@@ -87,23 +86,21 @@ impl Watch {
     /// For any hole in a backlog that has waited too long.
     fn of_backlog(first: u64, end: u64) -> Self {
         Self {
-            unread: Past {
-                first,
-                end,
-                latest_millis: 0,
-            },
+            unread: first..end,
             notice: IN_AN_OLD_BACKLOG,
         }
     }
 
     /// Whether all its offsets have passed.
     pub fn has_ended(&self) -> bool {
-        self.unread.first >= self.unread.end
+        self.unread.is_empty()
     }
 
     /// Whether there is such a hole just before the partition's next message.
     pub fn finds_hole_before(&mut self, message: Fingerprint) -> bool {
-        self.unread.pass(message) > 0
+        let has_hole = self.unread.start < self.unread.end.min(message.offset);
+        self.unread.start = self.unread.start.max(message.offset + 1);
+        has_hole
     }
 }
 

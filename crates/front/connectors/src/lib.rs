@@ -20,24 +20,20 @@ mod feed;
 mod gathering;
 mod history;
 mod holes;
-mod horizon;
 mod lag;
 mod lanes;
-mod last_changes;
 mod latest;
 mod lookups;
 mod lsn;
 mod merge;
 mod message;
+mod origins;
 mod overlap;
-mod placement;
 mod precedence;
 mod readers;
-mod recent;
+mod readings;
 mod registered;
-mod reread;
 mod rows;
-mod scan;
 mod sequence;
 mod stretch;
 mod topics;
@@ -52,7 +48,8 @@ use lanes::Lanes;
 pub use registered::RegistrySettings;
 use skewproof_gateway::Client;
 use skewproof_net::{NodeStatus, Status};
-use skewproof_query::SqlError;
+use skewproof_query::{SqlError, Stream};
+use skewproof_sql::origins_definition;
 pub use topics::Topics;
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -156,6 +153,14 @@ pub fn check_new_topics(client: &Client, topics: Topics) {
     });
 }
 
+/// Gives origins to a table of stored format 26. It is not copied until it has them.
+async fn add_origins(client: &Client, table: &Stream) {
+    let added = async { client.define(&origins_definition(table)?).await };
+    if let Ok(Err(error)) = tokio::time::timeout(LONGEST_WITHOUT_REPORT, added).await {
+        tracing::warn!("table {} cannot get its origins: {error}", table.name);
+    }
+}
+
 /// Copies this gateway's share of every stream's topic, and reports how that goes, for ever.
 pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> {
     let (mut copiers, mut team) = (BTreeMap::<(u64, Share), Lanes>::new(), None::<Team>);
@@ -163,7 +168,12 @@ pub async fn run(client: Client, gateway: String, topics: Topics) -> Result<()> 
     loop {
         tokio::time::sleep(REVIEW_INTERVAL).await;
         let catalog = client.catalog();
+        let lacks_origins = |it: &Stream| it.follows_topic() && catalog.origins_of(it).is_none();
+        for table in catalog.streams().filter(|it| lacks_origins(it)) {
+            add_origins(&client, table).await;
+        }
         let streams = catalog.streams().filter(|stream| stream.topic.is_some());
+        let streams = streams.filter(|it| !lacks_origins(it));
         let streams: BTreeMap<_, _> = streams.map(|stream| (stream.id, stream)).collect();
         copiers.retain(|(id, _), copier| streams.get(id) == Some(&&copier.stream));
         // Only its own share is reported, so that a partition which nobody can read does not make

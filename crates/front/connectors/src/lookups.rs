@@ -53,6 +53,11 @@ impl<'a> Lookups<'a> {
         Ok(self.readers.insert(readers))
     }
 
+    /// The offsets that these partitions hold.
+    pub fn all_held(&mut self, partitions: &[i32]) -> Result<BTreeMap<i32, Range<u64>>> {
+        self.readers()?.all_held(partitions)
+    }
+
     /// Looks up an offset in each of many partitions at once, which takes about as long as in one.
     /// Whatever it does not find is looked up singly, when it is needed.
     pub fn together(&mut self, offsets: BTreeMap<i32, u64>) -> Result<BTreeMap<i32, Known>> {

@@ -41,8 +41,6 @@ struct Lane<T> {
     /// No further message will come from below this offset.
     reached: u64,
     end: u64,
-    /// The whole round stops at a new message from this offset on.
-    limit: u64,
     /// The timestamp of the last message that it gave.
     previous_millis: u64,
 }
@@ -84,7 +82,6 @@ impl<T> Merge<T> {
             copied,
             reached: 0,
             end: 0,
-            limit: u64::MAX,
             previous_millis: 0,
         };
         Self {
@@ -128,7 +125,7 @@ impl<T> Merge<T> {
 
     /// The earliest message of the round, if that is known.
     pub fn pop(&mut self) -> Option<T> {
-        let &(_, partition) = self.order.first().filter(|_| !self.is_round_over())?;
+        let &(_, partition) = self.order.first()?;
         let first = self.change(partition, |lane| {
             (lane.waiting.pop_front()).inspect(|it| {
                 lane.bytes -= it.bytes;
@@ -139,11 +136,8 @@ impl<T> Merge<T> {
         Some(first.message)
     }
 
-    pub fn is_round_over(&self) -> bool {
-        self.order.first().is_none_or(|(next, partition)| {
-            let lane = &self.lanes[partition];
-            matches!(next, Next::WrittenAt(_)) && lane.waiting[0].offset >= lane.limit
-        })
+    fn is_round_over(&self) -> bool {
+        self.order.is_empty()
     }
 
     /// Whether the round is over, and messages wait for the next.
@@ -154,13 +148,6 @@ impl<T> Merge<T> {
     pub fn begin_round(&mut self, ends: BTreeMap<i32, u64>) {
         for (partition, end) in ends {
             self.change(partition, |lane| lane.end = end);
-        }
-    }
-
-    /// Sets the [horizon](crate::horizon). Unlike at an end, the other partitions do not go on past it.
-    pub fn stop_at(&mut self, limits: BTreeMap<i32, u64>) {
-        for (partition, limit) in limits {
-            self.change(partition, |lane| lane.limit = limit);
         }
     }
 
@@ -268,18 +255,6 @@ mod tests {
             merge.push(1, at(0, 7));
             assert_eq!(drain(&mut merge), order);
         }
-    }
-
-    #[test]
-    fn a_partition_that_stops_at_its_limit_is_not_overtaken() {
-        let mut merge = merge_of(&[2, 1]);
-        merge.push(0, at(0, 1));
-        merge.push(0, at(1, 2));
-        merge.push(1, at(0, 3));
-        merge.stop_at([(0, 1), (1, 1)].into());
-        assert_eq!((drain(&mut merge), merge.needs_round()), (vec![1], true));
-        merge.stop_at([(0, 2), (1, 1)].into());
-        assert_eq!(drain(&mut merge), [2, 3]);
     }
 
     #[test]

@@ -7,7 +7,8 @@ use skewproof_http::Scales;
 use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Stream, Value};
 
-use crate::changes::{Doubts, Half, Records};
+use crate::changes::{ANOTHER_ROW, Doubts, Half, Records};
+use crate::origins::Arrival;
 
 pub const MAX_MESSAGE_BYTES: usize = 8 << 20;
 /// With the copier's own limit on bytes, these keep a stretch within `MAX_RECORDS_BYTES`.
@@ -49,6 +50,14 @@ pub struct Message {
     pub lsn_version: Option<u64>,
     /// Its place among the messages that were gathered with it, from all partitions.
     pub turn: usize,
+    /// Present for a table.
+    pub arrival: Option<Box<Arrival>>,
+    /// Whether it is left out, since a second reading has no use for it.
+    pub is_passed_over: bool,
+    /// Whether it is left out unless its key has a row.
+    pub needs_row: bool,
+    /// Whether the rejects list it if it is bad. They may have done so before.
+    pub is_listed: bool,
     /// Whether its key's previous change was in another partition.
     pub has_moved: bool,
     /// Whether it is skipped, since its key has a later change from another partition in the same entry.
@@ -84,6 +93,10 @@ impl Message {
             half: None,
             lsn_version: None,
             turn: 0,
+            arrival: None,
+            is_passed_over: false,
+            needs_row: false,
+            is_listed: true,
             has_moved: false,
             is_superseded: false,
             notice: None,
@@ -138,8 +151,16 @@ impl Message {
     }
 
     pub fn reject(&mut self, why: String) {
+        if let Some(arrival) = &mut self.arrival {
+            arrival.is_spared = why == ANOTHER_ROW;
+        }
         self.value = Err(why);
         self.records.clear();
+    }
+
+    /// The key of its row, if it is a table's and that can be read.
+    pub fn key(&self) -> Option<&Row> {
+        Some(&self.arrival.as_ref()?.key.as_ref()?.1)
     }
 
     pub fn is_bad(&self) -> bool {

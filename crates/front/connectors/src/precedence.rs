@@ -12,7 +12,7 @@ pub struct SourceTime {
 }
 
 /// The times of one change.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Times {
     /// Its message's timestamp.
     pub millis: u64,
@@ -20,6 +20,15 @@ pub struct Times {
 }
 
 impl Times {
+    /// Times that neither of these follows.
+    pub fn greatest(self, other: Self) -> Self {
+        let sources = other.source.into_iter().chain(self.source);
+        Self {
+            millis: self.millis.max(other.millis),
+            source: sources.max_by_key(|it| it.millis),
+        }
+    }
+
     /// Of two changes, at most one follows the other.
     pub fn follow(self, other: Self) -> bool {
         let is_stamped_later = self.millis > other.millis;

@@ -1,4 +1,4 @@
-//! Reads the rows and the rejects of a table, for a copier to compare its changes with.
+//! Reads the rows and the origins of a table, for a copier to compare its changes with.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,11 +6,9 @@ use std::sync::Arc;
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
 use skewproof_gateway::Client;
-use skewproof_input::{Producer, TopicNote, TopicPlace};
 use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
 
-use crate::scan::Rejections;
-use crate::stretch::first_generation;
+use crate::origins::{KeyHash, Origin};
 
 /// Some columns of each key that has a row.
 pub type Rows = BTreeMap<Row, Row>;
@@ -39,54 +37,41 @@ pub async fn look_up(
     if stream.lsn_version().is_some() {
         view = view.with_deletions();
     }
-    let selections = Vec::from_iter(Selection::lookups(&view, keys, columns));
+    look_up_in(client, &view, keys, columns).await
+}
+
+/// Those of these keys that have rows.
+pub async fn existing(client: &Client, stream: &Stream, keys: &[&Row]) -> Result<Rows> {
+    look_up_in(client, &view_of(client, stream)?, keys, &[]).await
+}
+
+/// The origin of each of these keys, in their order.
+pub async fn origins(
+    client: &Client,
+    origins: &Stream,
+    keys: &[KeyHash],
+) -> Result<Vec<Option<Origin>>> {
+    let view = view_of(client, origins)?.with_deletions();
+    let keys = Vec::from_iter(keys.iter().map(|it| vec![it.to_value()]));
+    let columns = Vec::from_iter(1..=Origin::WIDTH);
+    let found = look_up_in(client, &view, &Vec::from_iter(&keys), &columns).await?;
+    let read = |row: &Row| Origin::from_row(row).context("an origin cannot be read");
+    (keys.iter().map(|key| found.get(key).map(read).transpose())).collect()
+}
+
+async fn look_up_in(
+    client: &Client,
+    view: &Arc<View>,
+    keys: &[&Row],
+    columns: &[usize],
+) -> Result<Rows> {
+    let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
     let found = try_join_all(selections.iter().map(|it| client.select(it))).await?;
     let split = |mut key: Row| {
         let values = key.split_off(key.len() - columns.len());
         (key, values)
     };
     Ok(found.into_iter().flatten().map(split).collect())
-}
-
-/// What a table's rejects list.
-pub async fn rejections(client: &Client, stream: &Stream) -> Result<Rejections> {
-    let (catalog, rejects) = (client.catalog(), stream.topic.as_ref().map(|it| it.rejects));
-    let is_own = |view: &&Arc<View>| view.streams().map(|it| it.id).eq(rejects);
-    let view = catalog
-        .view(&format!("{}_rejected", stream.name))
-        .filter(is_own);
-    let mut selection = Selection::all(view.context("the view of the rejects is gone")?.clone());
-    selection.outputs.truncate(3);
-    selection.columns.truncate(3);
-    selection.limit = Some(1 << 20);
-    let mut counts = BTreeMap::new();
-    for row in client.select(&selection).await? {
-        if let [
-            Value::Int(partition),
-            Value::Int(offset),
-            Value::Timestamp(micros),
-        ] = row[..]
-        {
-            let address = (partition as i32, offset as u64, micros as u64 / 1000);
-            *counts.entry(address).or_default() += 1;
-        }
-    }
-    let (mut reached, progress) = (BTreeMap::new(), client.snapshot().await?.progress().await?);
-    for it in progress.iter().filter(|it| Some(it.stream) == rejects) {
-        if let Producer::TopicNote(_, partition, note) = &it.producer
-            && let TopicNote::Generation(generation) = **note
-        {
-            let last = reached
-                .entry((*partition, generation / first_generation(1)))
-                .or_default();
-            let lasts = it
-                .beyond
-                .iter()
-                .map(|it| TopicPlace::from_number(it.end - 1).offset());
-            *last = lasts.fold(*last, u64::max);
-        }
-    }
-    Ok(Rejections { counts, reached })
 }
 
 fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {

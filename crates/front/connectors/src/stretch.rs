@@ -26,6 +26,7 @@ use crate::agreement::Fingerprint;
 use crate::history::{History, Source, Verdict, place};
 use crate::holes::{self, Backlog, Watch};
 use crate::message::{Message, RECORD_BITS};
+use crate::origins::{Arrival, Ledger};
 
 /// Each reading of a topic numbers its messages in its own block of this many generations.
 const GENERATIONS_OF_A_READING: u32 = 1 << 16;
@@ -71,6 +72,50 @@ struct Piece {
 pub struct Sorted {
     pub bad: Vec<Records>,
     pub good: Vec<Records>,
+    /// For a table, what has become of the messages of each span.
+    outcomes: Vec<(Producer, Vec<Outcome>)>,
+}
+
+struct Outcome {
+    arrival: Box<Arrival>,
+    turn: usize,
+    is_applied: bool,
+    /// Its record in the origins, once the ledger has made it.
+    origin: Option<Row>,
+}
+
+/// Adds to the good requests of some stretches those that save their changes' origins. Each is numbered as
+/// its change is, so the log keeps both or neither.
+pub fn add_origins(
+    all: &mut [Sorted],
+    ledger: &mut Ledger,
+    [table, origins]: [&Stream; 2],
+    now_millis: u64,
+) -> Result<()> {
+    let outcomes = all.iter_mut().flat_map(|it| &mut it.outcomes);
+    let mut outcomes = Vec::from_iter(outcomes.flat_map(|it| &mut it.1));
+    outcomes.sort_by_key(|it| it.turn);
+    for it in outcomes {
+        it.origin = ledger.record(&it.arrival, it.is_applied, now_millis);
+    }
+    let no_rows = batch_of(table, &[])?;
+    for sorted in all {
+        for (producer, outcomes) in std::mem::take(&mut sorted.outcomes) {
+            let first = outcomes[0].arrival.origin;
+            for (note, value) in ledger.take_notes(first.partition) {
+                (sorted.good).extend(number(table, &note, &no_rows, &[], 0..value));
+            }
+            let numbered = |it: Outcome| Some((it.arrival.origin.place.number(), it.origin?));
+            let (numbers, rows): (Vec<_>, Vec<_>) =
+                outcomes.into_iter().filter_map(numbered).unzip();
+            if let Some(last) = numbers.last() {
+                let covered = place(first.place.epoch(), 0)?.number()..last + 1;
+                let rows = batch_of(origins, &rows)?;
+                (sorted.good).extend(number(origins, &producer, &rows, &numbers, covered));
+            }
+        }
+    }
+    Ok(())
 }
 
 impl Stretch {
@@ -207,10 +252,11 @@ impl Stretch {
             });
             piece.numbers.end = numbers.end;
             if verdict.is_new()
-                && let Some(read) = read(TopicPlace::from_number(numbers.end - 1))
+                && let Some(mut read) = read(TopicPlace::from_number(numbers.end - 1))
             {
-                if let Some(notice) = read.notice {
-                    self.give_notice(message.offset, notice.into())?;
+                if let Some(arrival) = &mut read.arrival {
+                    arrival.origin.position =
+                        place(self.position.epoch(), message.offset)?.number();
                 }
                 piece.messages.push(read);
             }
@@ -259,6 +305,10 @@ impl Stretch {
         if self.is_empty() {
             return Ok(sorted);
         }
+        let noticed = |it: &mut Message| Some((it.place.offset(), it.notice?));
+        for (offset, notice) in Vec::from_iter(self.messages().filter_map(noticed)) {
+            self.give_notice(offset, notice.into())?;
+        }
         for notice in std::mem::take(&mut self.notices) {
             let batch = batch_of(rejects, &[notice.as_reject(self.partition, "")])?;
             let (producer, at) = (self.producer(TopicNote::Notices), notice.place.number());
@@ -298,22 +348,34 @@ impl Stretch {
         sorted: &mut Sorted,
     ) -> Result<()> {
         (sorted.good).extend(self.number_several(&mut piece, stream)?);
-        piece
-            .messages
-            .retain(|it| !it.is_superseded && it.records.is_empty());
-        let values: Vec<_> = piece.messages.iter().map(Message::bytes).collect();
+        (piece.messages).retain(|it| !it.is_passed_over && it.records.is_empty());
+        let wanted = piece.messages.iter().filter(|it| !it.is_superseded);
+        let values = Vec::from_iter(wanted.map(Message::bytes));
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-        for (index, message) in piece.messages.iter().enumerate() {
-            match faults.remove(&index) {
-                None => good.push(message.place.number()),
-                Some(fault) => {
+        let (mut outcomes, mut indexes) = (Vec::new(), 0..);
+        for message in &mut piece.messages {
+            let index = (!message.is_superseded).then(|| indexes.next()).flatten();
+            let fault = index.and_then(|it| faults.remove(&it));
+            match &fault {
+                None => good.extend(index.map(|_| message.place.number())),
+                Some(fault) if message.is_listed => {
                     bad.push(message.place.number());
-                    rows.push(message.as_reject(self.partition, &fault));
+                    rows.push(message.as_reject(self.partition, fault));
                 }
+                Some(_) => {}
             }
+            outcomes.extend(message.arrival.take().map(|arrival| Outcome {
+                arrival,
+                turn: message.turn,
+                is_applied: fault.is_none(),
+                origin: None,
+            }));
         }
         let producer = self.producer(TopicNote::Generation(piece.span.generation));
+        if !outcomes.is_empty() {
+            sorted.outcomes.push((producer.clone(), outcomes));
+        }
         if let Some(last) = bad.last() {
             // The span's earlier bad records were saved before this stretch began, so all below can
             // be skipped.
@@ -386,7 +448,10 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
         TopicNote::Position
         | TopicNote::Notices
         | TopicNote::HighestVersion
-        | TopicNote::CopiedAt => None,
+        | TopicNote::CopiedAt
+        | TopicNote::Unkeyed
+        | TopicNote::FirstDeletion
+        | TopicNote::LatestDeletion => None,
     }
 }
 

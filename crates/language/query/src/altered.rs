@@ -86,6 +86,11 @@ impl Stream {
         })
     }
 
+    /// Whether a column's name has also been another's, so that a topic's old messages may mean that one.
+    pub fn has_reused_name(&self, column: usize) -> bool {
+        self.has_named_another(self.slot(column), &self.columns[column].name)
+    }
+
     fn has_named_another(&self, slot: usize, name: &str) -> bool {
         let current = (self.columns.iter().enumerate()).map(|(at, it)| (self.slot(at), &it.name));
         let dropped = self.past.dropped.iter().map(|it| (it.0, &it.1.name));

@@ -98,6 +98,8 @@ impl TopicOptions {
             format: self.format,
             spelling: self.spelling,
             rereads: 0,
+            redeclared: 0,
+            has_all_origins: true,
             encoding: self.encoding,
             registry: self.registry,
             start: match self.starts_at_end {

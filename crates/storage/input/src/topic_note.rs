@@ -64,6 +64,12 @@ pub enum TopicNote {
     /// Gives the span's numbers to the history that has this message, before any is used. The duplicate
     /// filter keeps only the first claim of each span. Its value means nothing.
     Claim(Span, FirstMessage),
+    /// The offset after the last message that a table rejected without knowing its key.
+    Unkeyed,
+    /// When a table first applied a deletion, in seconds before [`crate::SEQUENCE_LIMIT`] seconds after 1970.
+    FirstDeletion,
+    /// One more than the latest timestamp among the deletions that a table has applied.
+    LatestDeletion,
 }
 
 impl Producer {

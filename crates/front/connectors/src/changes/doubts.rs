@@ -8,7 +8,7 @@ use skewproof_query::{Row, Stream, Type, Value};
 
 use super::key_updates::Move;
 
-const ANOTHER_ROW: &str = "a row leaves this key, but the row here is another, so it stays; that is \
+pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here is another, so it stays; that is \
     right if it has just taken a deferrable key, and otherwise delete it";
 
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,

@@ -22,6 +22,7 @@ pub struct Half {
 /// A row that arrives at a key, or leaves it.
 #[derive(Debug, PartialEq)]
 pub struct Move {
+    pub transaction: Option<u64>,
     /// Some values of a row that leaves, by column, unless Debezium may have made them up.
     pub old_row: Vec<(usize, Value)>,
 }
@@ -42,6 +43,7 @@ impl Changes {
     /// The move that a half makes, if its source can have deferrable keys.
     pub(super) fn move_of(&self, event: &Event, fields: &Fields) -> Option<Move> {
         event.is_of_postgresql().then(|| Move {
+            transaction: event.source_field("txId").and_then(|it| it.parse().ok()),
             old_row: match event.op {
                 envelopes::Op::Delete => self.old_row(event, fields),
                 _ => Vec::new(),

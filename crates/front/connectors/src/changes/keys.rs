@@ -217,24 +217,6 @@ impl Changes {
             .then(|| table.key.iter().map(part).collect())
     }
 
-    /// The columns that a message's key has fields for.
-    pub(super) fn columns_in_key(&self, key: &[u8]) -> Vec<usize> {
-        let Ok((Key::Object(fields), _)) = self.open(key) else {
-            return Vec::new();
-        };
-        let columns = &self.table().columns;
-        Vec::from_iter(fields.keys().filter_map(|name| position(columns, name)))
-    }
-
-    /// A checksum of what a key's bytes hold besides its values: its schema, or that schema's number.
-    /// Compaction takes two forms of one key for two keys.
-    pub fn form_of_key(&self, key: &[u8]) -> u32 {
-        crc32fast::hash(match key {
-            [0, _, _, _, _, _, ..] => &key[..5],
-            _ => (self.open(key).ok().and_then(|it| it.1)).map_or(&[], str::as_bytes),
-        })
-    }
-
     /// Which row a deletion means, if its message's key has columns that the table's key lacks.
     pub(super) fn wider_identity(&self, key: &[u8]) -> Option<Identity> {
         let (Key::Object(fields), schema) = self.open(key).ok().filter(|_| !self.ignores_keys())?
@@ -264,11 +246,6 @@ impl Changes {
             let json = reader.read(at, json.get(), written.get(name).map(|it| it.written));
             Some((at, typed(&columns[at], &json.ok()?)?))
         })))
-    }
-
-    /// A message's key, if that is what keeps a row's changes together.
-    pub fn placed_key<'a>(&self, key: Option<&'a [u8]>) -> Option<&'a [u8]> {
-        key.filter(|_| !self.ignores_keys())
     }
 
     fn ignores_keys(&self) -> bool {

@@ -15,11 +15,11 @@
 //!
 //! [`Records`] reads a stream's messages with the same parts.
 
+mod bad_keys;
 mod doubts;
 mod envelopes;
 mod key_updates;
 mod keys;
-mod outline;
 mod paths;
 mod records;
 mod schema;
@@ -35,10 +35,9 @@ use std::sync::Arc;
 
 use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
 
-pub use self::doubts::{Doubts, Identity};
+pub use self::doubts::{ANOTHER_ROW, Doubts};
 use self::envelopes::{Event, Object, Op, Unwrapped};
 pub use self::key_updates::Half;
-pub use self::outline::Outline;
 pub use self::records::Records;
 use self::schema::{Fields, Schemas};
 use self::values::{Reader, Writer, Written};
@@ -69,6 +68,8 @@ pub struct Change<'a> {
     pub lsn: Option<u64>,
     /// When the source made it, if the event says so.
     pub source_time: Option<crate::precedence::SourceTime>,
+    /// Whether the source says that the key had no row before.
+    pub is_insertion: bool,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -109,6 +110,10 @@ impl Changes {
         self.stream.topic.as_ref().expect("it reads a topic")
     }
 
+    pub fn is_deletion(&self, change: &Change) -> bool {
+        change.values[self.table().deleted_column()].as_deref() == Some("true")
+    }
+
     /// What a message does, or `None` if it only repeats the deletion before it. `deletion` is what the
     /// call for the partition's previous message has left there.
     pub fn read_after<'a>(
@@ -147,6 +152,7 @@ impl Changes {
         };
         Ok(Some(Change {
             source_time: event.source_time(),
+            is_insertion: event.op == Op::Insert && !updates_key,
             ..self
                 .read(&event, schema, raw.key, updates_key)
                 .map_err(with_its_effect)?
@@ -340,6 +346,7 @@ impl Changes {
         Ok(Change {
             lsn: lsn.map(crate::lsn::parse).transpose()?.flatten(),
             source_time: None,
+            is_insertion: false,
             values,
             doubts,
         })

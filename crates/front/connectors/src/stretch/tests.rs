@@ -99,7 +99,7 @@ impl Cluster {
         if !self.claim(stretch)? {
             return Ok(());
         }
-        let Sorted { bad, good } = stretch.take(&self.streams[0], &self.streams[1])?;
+        let Sorted { bad, good, .. } = stretch.take(&self.streams[0], &self.streams[1])?;
         let mut requests = bad.into_iter().chain(good.into_iter().rev());
         requests.try_for_each(|request| self.admit(request))
     }

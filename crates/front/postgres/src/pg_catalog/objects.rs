@@ -86,7 +86,7 @@ pub(super) fn relations(catalog: &Catalog) -> Vec<RelationInfo> {
         key: Vec::new(),
         definition: definition.map(str::to_owned),
     };
-    let streams = catalog.streams().map(|stream| RelationInfo {
+    let streams = catalog.listed_streams().map(|stream| RelationInfo {
         key: (stream.table.as_ref()).map_or_else(Vec::new, |table| table.key.clone()),
         ..user(stream.id, &stream.name, stream.declared_columns(), None)
     });

@@ -27,7 +27,8 @@ pub(super) fn alter(
     changes: Vec<ColumnChange>,
 ) -> Result<Option<u64>, SqlError> {
     check_is_settled(catalog, &old.name)?;
-    let new = Arc::new(changes.into_iter().try_fold(old.clone(), changed)?);
+    let new = changes.into_iter().try_fold(old.clone(), changed)?;
+    let new = Arc::new(super::declare::fill_added_columns(old, new)?);
     if *new == *old {
         return Ok(None);
     }

@@ -69,16 +69,14 @@ pub(super) fn alter_table(
         );
         return Err(SqlError::new("55000", message));
     }
-    let next = Topic {
-        format,
-        spelling,
-        ..topic.clone()
-    };
-    let too_often = || SqlError::new("54000", "the table has been altered too often");
+    let rereads = next_reading(topic)?;
     let altered = Stream {
         topic: Some(Topic {
-            rereads: topic.rereads.checked_add(1).ok_or_else(too_often)?,
-            ..next
+            format,
+            spelling,
+            rereads,
+            redeclared: rereads,
+            ..topic.clone()
         }),
         sql,
         mapping,
@@ -87,6 +85,24 @@ pub(super) fn alter_table(
     check_that_rows_are_replaced(stream, &altered)?;
     catalog.streams.insert(name.to_owned(), Arc::new(altered));
     Ok(defined)
+}
+
+fn next_reading(topic: &Topic) -> Result<u16, SqlError> {
+    let too_often = || SqlError::new("54000", "the table has been altered too often");
+    topic.rereads.checked_add(1).ok_or_else(too_often)
+}
+
+/// Has a table that gains a column read its topic again, since its source may have had that column first.
+pub(super) fn fill_added_columns(old: &Stream, mut new: Stream) -> Result<Stream, SqlError> {
+    let is_fillable = |at| new.slot(at) >= old.slots_used() && !new.has_reused_name(at);
+    if new.table.is_some()
+        && new.name_with_two_meanings().is_none()
+        && (0..new.columns.len()).any(is_fillable)
+        && let Some(topic) = &mut new.topic
+    {
+        topic.rereads = next_reading(topic)?;
+    }
+    Ok(new)
 }
 
 /// Fails if a message could give another record than before, which would not replace the earlier one: it

@@ -5,6 +5,7 @@ mod columns;
 mod declare;
 mod meaning;
 mod names;
+mod origins;
 mod outdated;
 mod plain;
 mod readers;
@@ -21,6 +22,7 @@ use sqlparser::ast;
 
 use self::alter::Alter;
 pub(crate) use self::names::Names;
+pub use self::origins::origins_definition;
 pub use self::outdated::{named_views, renewing_text, why_outdated};
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
@@ -268,7 +270,8 @@ impl Steps for Catalog {
             }
             alteration => defined = self.alter(alteration)?,
         }
-        sinks::check_outbox(&before, self).inspect_err(|_| *self = before.clone())?;
+        (sinks::check_outbox(&before, self).and_then(|()| origins::check(&before, self)))
+            .inspect_err(|_| *self = before.clone())?;
         if !defined.dropped.is_empty() || !self.replacements.is_empty() {
             self.tidy_replacements();
         }
@@ -370,6 +373,10 @@ impl Steps for Catalog {
                 view = view.or(grown.apply(&sql)?.view);
             }
         }
+        if stream.follows_topic() {
+            grown.is_free(&format!("{}{}", stream.name, crate::ORIGINS_SUFFIX), false)?;
+            grown.apply(&origins_definition(stream)?)?;
+        }
         *self = grown;
         Ok(view)
     }
@@ -422,6 +429,10 @@ impl Steps for Catalog {
                 doomed.insert(topic.rejects);
                 let views = self.views().map(|view| view.id);
                 doomed.extend(views.filter(|&id| id == topic.rejected()));
+                if let Some(origins) = self.origins_of(stream) {
+                    doomed.insert(origins.id);
+                    doomed.extend(self.view(&origins.name).map(|view| view.id));
+                }
             } else if doomed.contains(&topic.rejects) {
                 let message = format!(
                     "{} {} needs its rejects: drop that instead",

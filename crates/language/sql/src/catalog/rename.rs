@@ -139,6 +139,7 @@ fn new_names(
             all.filter(|(id, _)| is_companion(stream, *id))
                 .map(|(_, name)| name),
         );
+        parts.extend(catalog.origins_of(stream).map(|it| &it.name));
     }
     let mut names = BTreeMap::new();
     for name in [old]

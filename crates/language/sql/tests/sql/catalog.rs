@@ -258,6 +258,33 @@ fn a_stream_on_a_topic_comes_and_goes_with_its_rejects() -> Result<(), SqlError>
 }
 
 #[test]
+fn a_table_on_a_topic_keeps_its_origins_to_itself() -> Result<(), SqlError> {
+    let mut catalog = Catalog::default();
+    let options = "kafka_topic = 't', remember_deletions = '2 seconds'";
+    catalog.apply(&format!(
+        "CREATE TABLE t (n INT PRIMARY KEY) WITH ({options})"
+    ))?;
+    for (sql, code) in [
+        (r#"DROP TABLE "t#origins""#, "2BP01"),
+        (r#"ALTER TABLE "t#origins" ADD n INT"#, "2BP01"),
+        (r#"ALTER TABLE "t#origins" RENAME TO other"#, "2BP01"),
+        (r#"CREATE TABLE "other#origins" (n INT)"#, "42602"),
+    ] {
+        assert_eq!(catalog.apply(sql).unwrap_err().code, code, "{sql}");
+    }
+    catalog.apply("ALTER TABLE t RENAME TO u")?;
+    let origins = catalog.origins_of(catalog.stream("u").unwrap()).unwrap();
+    let remembered = origins.table.as_ref().unwrap().remember_deletions_micros;
+    assert_eq!(
+        (remembered, catalog.listed_streams().count()),
+        (2_000_000, 2)
+    );
+    catalog.apply("DROP TABLE u")?;
+    assert_eq!((catalog.streams().count(), catalog.views().count()), (0, 0));
+    Ok(())
+}
+
+#[test]
 fn a_views_options_are_checked_kept_and_altered() {
     let mut catalog = Catalog::default();
     let script = "CREATE STREAM s (n INT);

@@ -42,3 +42,19 @@ fn markers_where_the_fingerprinted_messages_were_hide_no_restore() -> Result<()>
     }
     Ok(())
 }
+
+#[test]
+fn the_rejects_suspect_a_restore_whose_old_offsets_were_trimmed_if_its_epoch_is_earlier()
+-> Result<()> {
+    for (epoch, notices) in [(0, vec![10]), (1, vec![])] {
+        let (mut cluster, empty) = (Cluster::new()?, Partition::default());
+        let mut stretch = cluster.fetch(&empty.with(1, 0..10), usize::MAX)?;
+        cluster.save(&mut stretch)?;
+        let mut restored = empty.with(epoch, 100..112);
+        restored.held.start = 10;
+        let mut stretch = cluster.fetch(&restored, usize::MAX)?;
+        cluster.save(&mut stretch)?;
+        assert_eq!(cluster.saved[1], notices);
+    }
+    Ok(())
+}

@@ -1,0 +1,346 @@
+//! Judges a table's changes by the origins of their keys, and records the new ones. No I/O.
+
+use std::collections::{BTreeSet, HashMap};
+
+use skewproof_input::{Producer, Progress};
+use skewproof_query::{Row, Stream, Topic};
+
+use super::past::Past;
+use super::{Arrival, Effect, KeyHash, Origin};
+use crate::changes::{ANOTHER_ROW, Doubts};
+use crate::message::Message;
+
+/// So many origins are kept in memory. A copier need not wait until a read shows those.
+const MOST_KNOWN: usize = 1 << 17;
+
+const MOVED_BY_CLOCKS: &str = "this change is applied after one of its key in another partition, by their \
+    producers' timestamps, as later ones may be; if those clocks disagree, such rows are out of date, so \
+    write them again, and give the topic message.timestamp.type=LogAppendTime";
+const OLDER_THAN_FORGOTTEN: &str = "this change is applied, as later ones may be, although it is older than \
+    changes in other partitions that the table has forgotten; if each key stays in one partition, say \
+    key_partition = 'fixed', or else look for rows that are out of date, and raise remember_deletions";
+const HAD_NO_KEY: &str = "this change is not applied, nor are later ones whose keys could not be read at \
+    first, since the table has forgotten whether those keys were deleted; write them again, or make the \
+    table again";
+const INSERTED_TWICE: &str = "the source has inserted a key that has a row here, as it may again; unless \
+    that row's deletion was rejected, the source was truncated, or two rows had a deferrable key, so \
+    compare the table with its source";
+const REUSED_NAME: &str = "this change is not applied again, since one of its fields may be that of an \
+    earlier column of the same name; write it again, or make the table again";
+
+/// What to do with a message.
+#[derive(Debug, PartialEq)]
+enum Verdict {
+    Apply,
+    /// It has been applied before, and may now give other values. A put needs its row.
+    Repeat,
+    PassOver,
+    Reject(String),
+}
+
+/// One copier's knowledge of a table's origins.
+pub struct Ledger {
+    /// Whether the source's versions order the changes.
+    has_own_version: bool,
+    may_keys_move: bool,
+    reading: u16,
+    redeclared: u16,
+    past: Past,
+    known: HashMap<KeyHash, Option<Origin>>,
+    /// Stand-ins for the origins that an earlier release did not record.
+    recalled: HashMap<KeyHash, Origin>,
+    /// The notices that the rejects have had, by partition.
+    voiced: BTreeSet<(i32, &'static str)>,
+    /// The last revision, if those are times.
+    last_revision: i64,
+}
+
+impl Ledger {
+    /// For a table that has `saved` this progress in the topic with this `id`.
+    pub fn new(
+        (table, topic): (&Stream, &Topic),
+        origins: &Stream,
+        id: u128,
+        saved: &[Progress],
+    ) -> Self {
+        let remembered = (origins.table.as_ref()).map_or(0, |it| it.remember_deletions_micros);
+        let remembered = remembered.cast_unsigned() / 1000;
+        Self {
+            has_own_version: table.table.as_ref().and_then(|it| it.version) != table.lsn_version(),
+            may_keys_move: !topic.spelling.has_fixed_keys,
+            reading: topic.rereads,
+            redeclared: topic.redeclared,
+            past: Past::new(id, saved, remembered),
+            known: HashMap::new(),
+            recalled: HashMap::new(),
+            voiced: BTreeSet::new(),
+            last_revision: 0,
+        }
+    }
+
+    /// Whether it must [forget](Self::forget) what it knows before it judges these messages.
+    pub fn must_forget(&self, messages: &[&mut Message]) -> bool {
+        let is_old = |it: &&mut Message| it.arrival.as_ref().is_some_and(|it| it.is_old);
+        // Other gateways write the origins of a table whose partitions they share.
+        self.known.len() > MOST_KNOWN || (self.has_own_version && messages.iter().any(is_old))
+    }
+
+    /// Call it only once reads show all that it has recorded.
+    pub fn forget(&mut self) {
+        self.known.clear();
+    }
+
+    /// The keys whose origins it must [learn](Self::learn) before it judges these messages.
+    pub fn unknown_among(&self, messages: &[&mut Message]) -> Vec<KeyHash> {
+        let arrivals = messages.iter().filter_map(|it| it.arrival.as_deref());
+        let needed = arrivals.filter(|it| it.is_old || !self.has_own_version);
+        let keys = needed.flat_map(|it| {
+            let is_marked = it.is_old && self.past.may_have_had_no_key(&it.origin);
+            [it.hash(), is_marked.then(|| it.origin.mark())]
+        });
+        let unknown = keys.flatten().filter(|it| !self.known.contains_key(it));
+        Vec::from_iter(BTreeSet::from_iter(unknown))
+    }
+
+    pub fn learn(&mut self, origins: impl Iterator<Item = (KeyHash, Option<Origin>)>) {
+        self.known.extend(origins);
+    }
+
+    /// Notes one of the last changes that were copied before it started, for a table that lacks some origins.
+    pub fn recall(&mut self, copied: &Arrival) {
+        let (Some(key), it) = (copied.hash(), copied.origin) else {
+            return;
+        };
+        self.past.note_recalled(&it);
+        let old = self.recalled.entry(key).or_insert(it);
+        if old.is_in_partition_of(&it) || it.follows(old) {
+            *old = it.after(Some(old));
+        }
+    }
+
+    /// Passes over, or rejects, those of these messages that must not be applied. They come in their order.
+    pub fn judge(&mut self, messages: &mut [&mut Message], now_millis: u64) {
+        // As they would be if all the changes so far prove good.
+        let mut expected = HashMap::<KeyHash, Origin>::new();
+        for message in messages {
+            let Some(mut new) = message.arrival.take() else {
+                continue;
+            };
+            message.is_listed = !new.is_old || self.reading == self.redeclared;
+            if let Some(key) = new.hash() {
+                let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
+                let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
+                let old = old.or_else(recalled);
+                let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
+                let is_unsaid = |it: &_| self.voiced.insert((new.origin.partition, *it));
+                let notice = notice.filter(|_| !message.is_bad()).filter(is_unsaid);
+                message.notice = notice.or(message.notice);
+                self.carry_out(verdict, message, &mut new);
+                if !(message.is_bad() || message.is_passed_over || self.has_own_version) {
+                    message.has_moved = old.is_some_and(|it| !it.is_in_partition_of(&new.origin));
+                    expected.insert(key, new.origin.after(old.as_ref()));
+                }
+            }
+            message.arrival = Some(new);
+        }
+    }
+
+    fn carry_out(&self, verdict: Verdict, message: &mut Message, new: &mut Arrival) {
+        match verdict {
+            Verdict::Apply => {}
+            Verdict::Repeat => {
+                message.needs_row = new.origin.effect == Effect::Put;
+                message.is_listed |= !self.has_own_version;
+                // The row is the one that it left, and not the one that its doubts were about.
+                message.doubts = Doubts {
+                    version: message.doubts.version && !self.has_own_version,
+                    absent: std::mem::take(&mut new.absent),
+                    ..Doubts::default()
+                };
+            }
+            Verdict::PassOver => message.is_passed_over = true,
+            Verdict::Reject(_) if message.is_bad() => {}
+            Verdict::Reject(why) => message.reject(why),
+        }
+    }
+
+    /// With a notice for the rejects, if there is one.
+    fn verdict(
+        &self,
+        new: &Arrival,
+        old: Option<&Origin>,
+        now_millis: u64,
+    ) -> (Verdict, Option<&'static str>) {
+        let (verdict, notice) = match self.has_own_version {
+            true => self.judge_versioned(new, old, now_millis),
+            false => self.judge_ordered(new, old, now_millis),
+        };
+        let predates = |slot| old.is_none_or(|it| it.slots <= slot);
+        let is_spared = new.is_old
+            && new.origin.effect == Effect::Deletion
+            && old.is_some_and(|it| it.effect == Effect::SparedPut);
+        match verdict {
+            Verdict::Apply | Verdict::Repeat if new.reused_slot.is_some_and(predates) => {
+                (Verdict::PassOver, Some(REUSED_NAME))
+            }
+            Verdict::Apply if is_spared => (Verdict::Reject(ANOTHER_ROW.into()), None),
+            Verdict::Apply if old.is_some_and(|it| is_inserted_twice(new, it)) => {
+                (verdict, Some(INSERTED_TWICE))
+            }
+            _ => (verdict, notice),
+        }
+    }
+
+    fn judge_ordered(
+        &self,
+        new: &Arrival,
+        old: Option<&Origin>,
+        now_millis: u64,
+    ) -> (Verdict, Option<&'static str>) {
+        let it = &new.origin;
+        let Some(old) = old else {
+            if new.is_old {
+                return self.judge_unrecorded(it, Verdict::PassOver, now_millis);
+            }
+            let is_late = self.may_keys_move && self.past.may_have_overtaken(it, now_millis);
+            return (Verdict::Apply, is_late.then_some(OLDER_THAN_FORGOTTEN));
+        };
+        let verdict = if old.topic != it.topic {
+            Verdict::Apply
+        } else if old.partition == it.partition {
+            let means_more = old.reading < self.redeclared || old.slots < new.slots_needed;
+            match it.place == old.place {
+                _ if !new.is_old || it.place > old.place => Verdict::Apply,
+                true if old.effect == Effect::Rejected => Verdict::Apply,
+                true if means_more => Verdict::Repeat,
+                _ => Verdict::PassOver,
+            }
+        } else if it.follows(old) {
+            let is_by_source = it.times.source.and(old.times.source).is_some() || it.lsn.is_some();
+            let was_seen_to_follow =
+                it.round_millis != old.round_millis && it.times.millis >= old.round_millis;
+            let is_sure = is_by_source || new.is_dated_by_broker || was_seen_to_follow;
+            return (Verdict::Apply, (!is_sure).then_some(MOVED_BY_CLOCKS));
+        } else if new.is_old {
+            Verdict::PassOver
+        } else if old.effect == Effect::Rejected {
+            Verdict::Apply
+        } else {
+            Verdict::Reject(format!(
+                "its key has a change at offset {} of partition {} that is no older, so this one is \
+                 not applied; if it should be, write it again",
+                old.place.offset(),
+                old.partition
+            ))
+        };
+        (verdict, None)
+    }
+
+    /// Only a change that was rejected may make a row, since a version cannot lose to a forgotten deletion.
+    fn judge_versioned(
+        &self,
+        new: &Arrival,
+        old: Option<&Origin>,
+        now_millis: u64,
+    ) -> (Verdict, Option<&'static str>) {
+        match old {
+            _ if !new.is_old || is_awaited(new, old) => (Verdict::Apply, None),
+            Some(_) => (Verdict::Repeat, None),
+            None => self.judge_unrecorded(&new.origin, Verdict::Repeat, now_millis),
+        }
+    }
+
+    /// An old message whose key has no origin. That key has been deleted, unless it could not be read.
+    fn judge_unrecorded(
+        &self,
+        message: &Origin,
+        if_deleted: Verdict,
+        now_millis: u64,
+    ) -> (Verdict, Option<&'static str>) {
+        match self.is_marked(message) {
+            false => (if_deleted, None),
+            true if self.past.may_have_forgotten(now_millis) => (if_deleted, Some(HAD_NO_KEY)),
+            true => (Verdict::Apply, None),
+        }
+    }
+
+    /// Whether an earlier reading rejected this message without knowing its key.
+    fn is_marked(&self, message: &Origin) -> bool {
+        self.past.may_have_had_no_key(message)
+            && matches!(self.known.get(&message.mark()), Some(Some(it)) if it.effect == Effect::Rejected)
+    }
+
+    /// Notes that a message is applied, or else rejected. Returns the record to save in the origins, if any.
+    pub fn record(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) -> Option<Row> {
+        self.past.note(new, is_applied, now_millis);
+        let mut it = new.origin;
+        let Some(key) = new.hash() else {
+            (it.effect, it.revision) = (Effect::Rejected, 0);
+            return (!new.is_old).then(|| it.to_row(it.mark()));
+        };
+        let old = self.known.get(&key).copied().flatten();
+        let is_deletion = it.effect == Effect::Deletion;
+        if self.has_own_version {
+            let (effect, key) = match (is_applied, new.is_old) {
+                (false, false) => (Effect::Rejected, key),
+                (true, false) if is_deletion => (Effect::Deletion, key),
+                (true, true) if is_awaited(new, old.as_ref()) => (Effect::Deletion, key),
+                (true, true) if self.is_marked(&it) => (Effect::Deletion, it.mark()),
+                _ => return None,
+            };
+            self.last_revision = (self.last_revision + 1).max(now_millis.cast_signed() * 1000);
+            (it.effect, it.revision) = (effect, self.last_revision);
+            return Some(it.to_row(key));
+        }
+        it = it.after(old.as_ref());
+        match (is_applied, old) {
+            // The rest of this reading may take longer than a deletion is remembered.
+            (true, _) if is_deletion && new.is_old => it.effect = Effect::KeptDeletion,
+            (true, _) => {}
+            (false, Some(old)) if new.is_spared && old.effect == Effect::Put => {
+                it = old;
+                (it.effect, it.revision) = (Effect::SparedPut, old.revision + 1);
+            }
+            (false, _) if is_deletion => return None,
+            (false, None) => it.effect = Effect::Rejected,
+            (false, Some(old)) if old.effect == Effect::Deletion => {
+                it = old;
+                (it.effect, it.revision) = (Effect::KeptDeletion, old.revision + 1);
+            }
+            (false, Some(_)) => return None,
+        }
+        self.known.insert(key, Some(it));
+        Some(it.to_row(key))
+    }
+
+    /// The notes to save with what has been recorded from a partition.
+    pub fn take_notes(&mut self, partition: i32) -> Vec<(Producer, u64)> {
+        self.past.take_notes(partition)
+    }
+}
+
+/// Whether a message is its key's rejected one, or comes after that.
+fn is_awaited(new: &Arrival, old: Option<&Origin>) -> bool {
+    let it = &new.origin;
+    old.is_some_and(|old| {
+        old.effect == Effect::Rejected && old.is_in_partition_of(it) && old.place <= it.place
+    })
+}
+
+/// Debezium also repeats insertions after a restart, but those are no later than the key's last change.
+fn is_inserted_twice(new: &Arrival, old: &Origin) -> bool {
+    let made = |it: &Origin| {
+        it.times
+            .source
+            .filter(|it| !it.is_snapshot)
+            .map(|it| it.millis)
+    };
+    let is_later = made(&new.origin)
+        .zip(old.times.source)
+        .is_some_and(|(new, old)| new > old.millis);
+    new.is_insertion
+        && !new.is_old
+        && is_later
+        && old.effect == Effect::Put
+        && old.topic == new.origin.topic
+}

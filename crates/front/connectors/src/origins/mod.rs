@@ -1,0 +1,222 @@
+//! Records which message each key's row came from, so that nothing has to be inferred from what the topic
+//! still shows. No I/O.
+//!
+//! A table's *origins* are another table, whose records are saved in one entry with its own. It has a row
+//! for each key that has one, or whose last change was rejected. A deletion is remembered there as in any
+//! table with a version column, and then forgotten.
+//!
+//! **A key's origin only moves forward**, by its place within a partition and by
+//! [precedence](crate::precedence) between two. That one rule, in [`Ledger::judge`], orders a key that has
+//! moved, and keeps a second reading from taking any row back.
+//!
+//! A table with a version column of its source's own is ordered by that. It records only rejected changes.
+
+mod ledger;
+mod past;
+#[cfg(test)]
+mod tests;
+
+use base64::Engine;
+use sha2::{Digest, Sha256};
+use skewproof_input::TopicPlace;
+use skewproof_query::{Row, Value};
+
+pub use self::ledger::Ledger;
+use crate::precedence::{SourceTime, Times};
+
+/// Stands for a key, whatever its size. Stored data depends on how it is made.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct KeyHash([u8; 15]);
+
+impl KeyHash {
+    pub fn of(key: &Row) -> Self {
+        let mut hasher = Sha256::new();
+        for value in key {
+            match value {
+                Value::Double(number) => hasher.update((number + 0.0).to_le_bytes()),
+                Value::Int(number) | Value::Timestamp(number) | Value::TimestampTz(number) => {
+                    hasher.update(number.to_le_bytes());
+                }
+                other => {
+                    let text = other.to_string();
+                    hasher.update((text.len() as u64).to_le_bytes());
+                    hasher.update(text);
+                }
+            }
+        }
+        let hash = hasher.finalize();
+        Self(std::array::from_fn(|at| hash[at]))
+    }
+
+    pub fn to_value(self) -> Value {
+        let text = base64::engine::general_purpose::STANDARD.encode(self.0);
+        Value::from(text.as_str())
+    }
+}
+
+/// What an origin's message did.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effect {
+    Put = 0,
+    /// It deleted the row, and may be forgotten.
+    Deletion = 1,
+    /// It deleted the row, and a rejected change may follow it.
+    KeptDeletion = 2,
+    /// Nothing. It is the first of the key's changes that a second reading may apply.
+    Rejected = 3,
+    /// It put the row, and the deletion that came next was of another row that had had its key.
+    SparedPut = 4,
+}
+
+/// The message from which a key has its state.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Origin {
+    /// The version of this record, which is greater than that of the key's previous one.
+    pub revision: i64,
+    pub effect: Effect,
+    /// Half of the topic's id.
+    pub topic: u64,
+    pub partition: i32,
+    pub place: TopicPlace,
+    /// The partition's [position](skewproof_input::TopicNote::Position) at it, which never falls.
+    pub position: u64,
+    /// The greatest among the key's applied changes.
+    pub times: Times,
+    /// As the event has it, if the table's version column is an LSN.
+    pub lsn: Option<u64>,
+    /// When the [round](crate::merge) that fetched it began, by the gateway's clock. It was written earlier.
+    pub round_millis: u64,
+    /// The reading that applied it, and how many slots the table had then.
+    pub reading: u16,
+    pub slots: usize,
+}
+
+/// A message, as the [`Ledger`] needs to know it.
+pub struct Arrival {
+    /// Absent if it cannot be read.
+    pub key: Option<(KeyHash, Row)>,
+    /// What its key's origin would be, if it had had none.
+    pub origin: Origin,
+    /// Whether an earlier reading has met it.
+    pub is_old: bool,
+    pub is_dated_by_broker: bool,
+    /// See [`crate::changes::Change::is_insertion`].
+    pub is_insertion: bool,
+    /// How many slots the table needs to take all its values.
+    pub slots_needed: usize,
+    /// If it is old, the columns that it has no field for.
+    pub absent: Vec<usize>,
+    /// If it is old, the last slot that it has a value for under a name which another column has had.
+    pub reused_slot: Option<usize>,
+    /// Whether it has been rejected as the deletion of another row.
+    pub is_spared: bool,
+}
+
+impl Arrival {
+    fn hash(&self) -> Option<KeyHash> {
+        self.key.as_ref().map(|it| it.0)
+    }
+}
+
+impl Origin {
+    /// How many of a record's columns come between the key and `_deleted`.
+    pub const WIDTH: usize = 13;
+
+    /// A record of the origins.
+    fn to_row(self, key: KeyHash) -> Row {
+        let int = |number: u64| Value::Int(number.cast_signed());
+        let source = |is_snapshot| (self.times.source).filter(|it| it.is_snapshot == is_snapshot);
+        vec![
+            key.to_value(),
+            Value::Int(self.revision),
+            int(self.effect as u64),
+            int(self.topic),
+            Value::Int(self.partition.into()),
+            int(self.place.number()),
+            int(self.position),
+            int(self.times.millis),
+            source(false).map_or(Value::Null, |it| int(it.millis)),
+            source(true).map_or(Value::Null, |it| int(it.millis)),
+            self.lsn.map_or(Value::Null, int),
+            int(self.round_millis),
+            int(self.reading.into()),
+            int(self.slots as u64),
+            Value::Boolean(self.effect == Effect::Deletion),
+        ]
+    }
+
+    /// From the [`Self::WIDTH`] values after a record's key.
+    pub fn from_row(row: &[Value]) -> Option<Self> {
+        let int = |at: usize| match row.get(at)? {
+            Value::Int(number) => Some(number.cast_unsigned()),
+            _ => None,
+        };
+        let source = |at, is_snapshot| {
+            int(at).map(|millis| SourceTime {
+                millis,
+                is_snapshot,
+            })
+        };
+        let effects = [
+            Effect::Put,
+            Effect::Deletion,
+            Effect::KeptDeletion,
+            Effect::Rejected,
+            Effect::SparedPut,
+        ];
+        Some(Self {
+            revision: int(0)?.cast_signed(),
+            effect: *effects.get(int(1)? as usize)?,
+            topic: int(2)?,
+            partition: int(3)?.try_into().ok()?,
+            place: TopicPlace::from_number(int(4)?),
+            position: int(5)?,
+            times: Times {
+                millis: int(6)?,
+                source: source(7, false).or(source(8, true)),
+            },
+            lsn: int(9),
+            round_millis: int(10)?,
+            reading: int(11)?.try_into().ok()?,
+            slots: int(12)? as usize,
+        })
+    }
+
+    /// Stands in for the key of a message that has none.
+    fn mark(&self) -> KeyHash {
+        let numbers = [self.topic, self.partition as u64, self.place.number()];
+        let numbers = numbers.map(|it| Value::Int(it.cast_signed()));
+        KeyHash::of(&[Value::from("\0")].into_iter().chain(numbers).collect())
+    }
+
+    fn is_in_partition_of(&self, other: &Self) -> bool {
+        (self.topic, self.partition) == (other.topic, other.partition)
+    }
+
+    /// Whether it is the later of two changes in different partitions.
+    fn follows(&self, old: &Self) -> bool {
+        self.times.follow(old.times) && self.lsn.is_none_or(|it| old.lsn <= Some(it))
+    }
+
+    /// The origin of a key after this change, if it was `old` before.
+    fn after(mut self, old: Option<&Self>) -> Self {
+        // Within a partition it depends on no other message, so two gateways that copy at once agree on it.
+        self.revision = match old {
+            None => self.position.cast_signed(),
+            Some(old) if old.is_in_partition_of(&self) => {
+                (old.revision).wrapping_add(self.position.wrapping_sub(old.position).cast_signed())
+            }
+            Some(old) => old.revision + 1,
+        };
+        if let Some(old) = old.filter(|it| it.topic == self.topic && it.effect != Effect::Rejected)
+        {
+            self.times = self.times.greatest(old.times);
+            self.lsn = self.lsn.or(old.lsn);
+            let is_repeat = (old.partition, old.place) == (self.partition, self.place);
+            if is_repeat && (old.effect, self.effect) == (Effect::SparedPut, Effect::Put) {
+                self.effect = old.effect;
+            }
+        }
+        self
+    }
+}

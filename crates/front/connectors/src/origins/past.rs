@@ -1,0 +1,102 @@
+//! What a table notes about each partition, for the keys that have no origin. No I/O.
+
+use std::collections::BTreeMap;
+
+use skewproof_input::{Producer, Progress, SEQUENCE_LIMIT, TopicNote};
+
+use super::{Arrival, Effect, Origin};
+
+pub struct Past {
+    topic: u128,
+    /// For how long a deletion is sure to be remembered, with slack for the gateways' clocks.
+    remembered_millis: u64,
+    /// If an earlier release has copied changes, the time of the first that was read again in each partition.
+    recalled_from: BTreeMap<i32, u64>,
+    notes: BTreeMap<(TopicNote, i32), u64>,
+    unsaved: BTreeMap<(TopicNote, i32), u64>,
+}
+
+impl Past {
+    pub fn new(topic: u128, saved: &[Progress], remembered_millis: u64) -> Self {
+        let mut notes = BTreeMap::new();
+        for it in saved {
+            let Producer::TopicNote(id, partition, note) = &it.producer else {
+                continue;
+            };
+            let is_own = matches!(
+                **note,
+                TopicNote::Unkeyed | TopicNote::FirstDeletion | TopicNote::LatestDeletion
+            );
+            if is_own && *id == topic {
+                notes.insert((**note, *partition), it.next_sequence);
+            }
+        }
+        Self {
+            topic,
+            remembered_millis: remembered_millis / 2,
+            recalled_from: BTreeMap::new(),
+            notes,
+            unsaved: BTreeMap::new(),
+        }
+    }
+
+    /// Notes what has become of a message.
+    pub fn note(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) {
+        let it = &new.origin;
+        if new.key.is_none() {
+            self.raise(TopicNote::Unkeyed, it.partition, it.place.offset() + 1);
+        } else if is_applied && it.effect == Effect::Deletion {
+            let first = SEQUENCE_LIMIT - now_millis / 1000;
+            self.raise(TopicNote::FirstDeletion, it.partition, first);
+            self.raise(TopicNote::LatestDeletion, it.partition, it.times.millis + 1);
+        }
+    }
+
+    pub fn note_recalled(&mut self, it: &Origin) {
+        (self.recalled_from.entry(it.partition)).or_insert(it.times.millis);
+    }
+
+    fn raise(&mut self, note: TopicNote, partition: i32, value: u64) {
+        let known = self.notes.entry((note, partition)).or_default();
+        if value > *known {
+            *known = value;
+            self.unsaved.insert((note, partition), value);
+        }
+    }
+
+    /// The notes of a partition that have risen since the last call.
+    pub fn take_notes(&mut self, partition: i32) -> Vec<(Producer, u64)> {
+        let own = self.unsaved.extract_if(.., |it, _| it.1 == partition);
+        let producer = |note: TopicNote| Producer::TopicNote(self.topic, partition, note.into());
+        Vec::from_iter(own.map(|((note, _), value)| (producer(note), value)))
+    }
+
+    fn all(&self, note: TopicNote) -> impl Iterator<Item = (i32, u64)> {
+        let notes = self.notes.range((note, 0)..=(note, i32::MAX));
+        notes.map(|(at, value)| (at.1, *value))
+    }
+
+    /// Whether an earlier reading may have rejected this message without knowing its key.
+    pub fn may_have_had_no_key(&self, message: &Origin) -> bool {
+        let until = self.notes.get(&(TopicNote::Unkeyed, message.partition));
+        until.is_some_and(|it| message.place.offset() < *it)
+    }
+
+    /// Whether a deletion may have been forgotten.
+    pub fn may_have_forgotten(&self, now_millis: u64) -> bool {
+        let is_old =
+            |(_, first)| (SEQUENCE_LIMIT - first) * 1000 + self.remembered_millis <= now_millis;
+        self.all(TopicNote::FirstDeletion).any(is_old)
+    }
+
+    /// Whether another partition may have had a later change of this key, which has no origin.
+    pub fn may_have_overtaken(&self, change: &Origin, now_millis: u64) -> bool {
+        let millis = change.times.millis;
+        let is_later = |(at, until)| at != change.partition && millis < until;
+        let may_revive = change.effect == Effect::Put
+            && millis.saturating_add(self.remembered_millis) <= now_millis
+            && self.may_have_forgotten(now_millis)
+            && self.all(TopicNote::LatestDeletion).any(is_later);
+        may_revive || (self.recalled_from.iter()).any(|(at, from)| is_later((*at, *from)))
+    }
+}
