@@ -44,6 +44,8 @@ An independent tester (a model) tried it before it landed, and found four faults
 | One message without a key let a second reading revive the rows before it, in a table with a version column. | Each such message has a record of its own. At first there was only an offset for each partition. |
 | The deletion of a row that left a deferrable key was compacted away, and its tombstone then deleted the newcomer. | The origin records that its row was spared. |
 
+The same tester found a fault that only origins could mend. When Debezium repeated an update of a key, its insertion found its own row, which was taken for a second row under a deferrable key. The key's next deletion was then rejected. Now a row counts as a second one only if its origin is older.
+
 ## What it cannot know
 
 Each of these puts a row in the rejects.

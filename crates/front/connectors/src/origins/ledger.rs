@@ -128,6 +128,7 @@ impl Ledger {
             };
             message.is_listed = !new.is_old || self.reading == self.redeclared;
             if let Some(key) = new.hash() {
+                let is_deletion = new.origin.effect == Effect::Deletion;
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
                 let old = old.or_else(recalled);
@@ -136,6 +137,15 @@ impl Ledger {
                 let notice = notice.filter(|_| !message.is_bad()).filter(is_unsaid);
                 message.notice = notice.or(message.notice);
                 self.carry_out(verdict, message, &mut new);
+                // A row that is no older than this update of a key is its own, from before Debezium restarted.
+                let made = |it: &Origin| it.times.source.filter(|it| !it.is_snapshot);
+                if let Some((old, new)) = old.as_ref().and_then(made).zip(made(&new.origin))
+                    && let Some(moved) = &mut message.doubts.moved
+                    && !is_deletion
+                    && old.millis >= new.millis
+                {
+                    moved.transaction = None;
+                }
                 if !(message.is_bad() || message.is_passed_over || self.has_own_version) {
                     message.has_moved = old.is_some_and(|it| !it.is_in_partition_of(&new.origin));
                     expected.insert(key, new.origin.after(old.as_ref()));

@@ -471,6 +471,19 @@ fn a_late_change_loses_to_one_that_an_earlier_release_copied() {
 }
 
 #[test]
+fn a_repeated_update_of_a_key_is_not_taken_for_a_second_row() {
+    let mut world = World::new("");
+    let source = r#""source": {"connector": "postgresql", "txId": 2, "ts_ms": 5}"#;
+    for (op, part) in [("c", "after"), ("c", "after"), ("d", "before")] {
+        let row = r#"{"id": 9, "v": 1, "at": null}"#;
+        let event = format!(r#"{{"op": "{op}", "{part}": {row}, {source}}}"#);
+        world.write(0, Some("9"), Some(&event));
+    }
+    world.copy();
+    assert_eq!(world.values(), []);
+}
+
+#[test]
 fn a_key_has_the_hash_that_is_stored() {
     let key = vec![Value::Int(7), Value::from("a")];
     assert_eq!(
