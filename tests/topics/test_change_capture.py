@@ -218,7 +218,7 @@ def test_a_table_equals_its_source_through_kills_compaction_added_partitions_and
             cluster.sql("ALTER TABLE hosts ADD seen TIMESTAMP")
             churn("ALTER TABLE hosts RENAME rack TO shelf", "ALTER TABLE hosts ADD seen TIMESTAMP", "UPDATE hosts SET seen = now() WHERE id < 99")
             eventually(lambda: cluster.sql("SELECT 1 FROM hosts_rejected WHERE error LIKE '%say epoch%'"))
-            cluster.sql("ALTER TABLE hosts SET (epoch = 'us')")
+            cluster.sql("ALTER TABLE hosts SET (epoch = 'seen=us')")
             churn()
             await_same("id, load, shelf, seen")
 
