@@ -30,7 +30,7 @@ class Followed:
             value = {
                 "op": {"leaves": "d", "arrives": "c"}.get(op, op),
                 "before" if is_deletion else "after": row,
-                "source": {"connector": "postgresql", "lsn": lsn, "txId": self.rounds},
+                "source": {"connector": "postgresql", "lsn": lsn, "txId": self.rounds, "ts_ms": self.rounds},
             }
             key, headers = json.dumps({"id": row["id"]}), {HEADERS[op]: b"{}"} if op in HEADERS else {}
             for body in [json.dumps(value), *[None] * is_deletion]:
