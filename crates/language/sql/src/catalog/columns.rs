@@ -27,6 +27,9 @@ pub(super) fn alter(
     changes: Vec<ColumnChange>,
 ) -> Result<Option<u64>, SqlError> {
     check_is_settled(catalog, &old.name)?;
+    if let Some(table) = catalog.table_of_origins(old) {
+        return Err(super::origins::belongs(old, table));
+    }
     let new = changes.into_iter().try_fold(old.clone(), changed)?;
     let new = Arc::new(super::declare::fill_added_columns(old, new)?);
     if *new == *old {

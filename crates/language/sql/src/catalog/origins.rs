@@ -39,9 +39,13 @@ pub(super) fn check(before: &Catalog, after: &Catalog) -> Result<(), SqlError> {
         if let Some(old) = old.and_then(|it| before.origins_of(it))
             && origins != Some(old)
         {
-            let why = format!("\"{}\" belongs to \"{}\"", old.name, table.name);
-            return Err(SqlError::new("2BP01", why));
+            return Err(belongs(old, table));
         }
     }
     Ok(())
+}
+
+pub(super) fn belongs(origins: &Stream, table: &Stream) -> SqlError {
+    let why = format!("\"{}\" belongs to \"{}\"", origins.name, table.name);
+    SqlError::new("2BP01", why)
 }
