@@ -111,6 +111,7 @@ These twelve explain most of the design. Read them in this order.
 - [Stock clients](stock-clients.md): what drivers lost when reads moved, and asyncpg's lookup of types.
 - [What stock drivers need](drivers.md): what running them showed, and why `CREATE INDEX` makes nothing.
 - [Holding a transaction's changes](transactions.md): a private catalog, merged reads of tables, and what is refused.
+- [One commit point](one-commit-point.md): records wait unseen in their partitions, and one entry commits them all.
 - [The order of a commit's steps](order-of-a-commit.md): a copy is saved before its original can go, without an atomic commit.
 - [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.

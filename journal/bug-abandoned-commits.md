@@ -10,7 +10,7 @@
 
 A producer's records now wait too for the gateway's abandoned commits to their table.
 
-**What remains.** Another gateway knows nothing of an abandoned commit, so a write through it can be replaced when that commit lands.
+**What remained.** Another gateway knew nothing of an abandoned commit, so a write through it could be replaced when that commit landed. [Stages](one-commit-point.md) ended that.
 
 **Test.** `crates/storage/input/tests/claims.rs`, and `tests/tables/test_writes_beside_definitions.py`.
 

@@ -29,7 +29,7 @@ Transactions can now fail with `40001`. The input log has a new kind of request,
 
 ## What remains
 
-Puts do not wait for claims. So a statement can fail after 60 s if one of its keys is put all the time, and a put can fail a commit's later step. Both used to succeed, by overwriting the put.
-A cure that has not been tried: routers let the commit in without the keys that were put since its claim, as if those puts had come after it.
+Puts do not wait for claims. So a statement can fail after 60 s if one of its keys is put all the time. It used to succeed, by overwriting the put.
+[A stage](one-commit-point.md) enters without the keys that were put since, so a put no longer leaves half a commit. The time between a claim and its stage has no such rule yet.
 
 Rows are compared as SQL compares them, so another's change of a `NUMERIC` from 1.0 to 1.000 goes unnoticed. A lone statement whose Sync comes in a later packet gets `40001`, and is not run again.

@@ -23,3 +23,5 @@ The first form refused the usual way of rewriting a table: copy it to a staging 
 so it now hands its sources on to whatever was filled from it. The tests also found two more orders that lost rows on the old build: through a new table that is emptied afterwards, and into an old table that is updated after the original is dropped.
 
 Rows that a client reads and then sends back as values are not seen as a copy. That client still has them when it gets `08007`. Counting every earlier `SELECT` as a source would refuse ordinary ORM transactions.
+
+Most commits now have [one commit point](one-commit-point.md). This order remains for those that build a view.

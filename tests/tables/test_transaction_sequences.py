@@ -140,14 +140,17 @@ def test_a_copy_is_saved_before_its_original_is_altered(
     assert patiently(lambda: cluster.sql("SELECT * FROM kept ORDER BY k")) == AT_FIRST
 
 
-def test_a_commit_that_has_no_safe_order_saves_nothing(cluster: Cluster, db: Session) -> None:
+def test_rows_may_move_in_a_circle_unless_a_view_is_built_too(cluster: Cluster, db: Session) -> None:
     script = """INSERT INTO kept SELECT * FROM t WHERE k = 1; DELETE FROM t WHERE k = 1;
                 INSERT INTO t SELECT * FROM kept WHERE k = 9; DELETE FROM kept WHERE k = 9"""
     patiently(lambda: db.execute("INSERT INTO kept VALUES (9, 'z')"))
     with pytest.raises(errors.FeatureNotSupported, match='nothing was saved: moving rows in a circle among "t", "kept"'):
-        patiently(lambda: db.execute(script))
+        patiently(lambda: db.execute(f"{script}; CREATE MATERIALIZED VIEW circled AS SELECT k FROM t"))
     assert patiently(lambda: cluster.sql("SELECT * FROM t ORDER BY k")) == AT_FIRST
     assert patiently(lambda: cluster.sql("SELECT * FROM kept")) == [(9, "z")]
+    patiently(lambda: db.execute(script))
+    assert patiently(lambda: cluster.sql("SELECT * FROM t ORDER BY k")) == [*AT_FIRST[1:], (9, "z")]
+    assert patiently(lambda: cluster.sql("SELECT * FROM kept")) == AT_FIRST[:1]
 
 
 def test_rows_may_go_through_a_staging_table_and_back(cluster: Cluster, db: Session) -> None:

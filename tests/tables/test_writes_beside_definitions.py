@@ -229,7 +229,7 @@ def test_a_producer_does_not_overtake_a_commit_that_was_cancelled(cluster: Clust
             inserting = pool.submit(session.execute, "INSERT INTO raced VALUES (1, 'older value')")
             assert relay.is_holding.wait(PATIENCE)
             session.cancel_safe()
-            assert isinstance(inserting.exception(), errors.TransactionResolutionUnknown)
+            assert isinstance(inserting.exception(), errors.QueryCanceled)
             sending = pool.submit(cluster.produce, "raced", "p", 0, ndjson([{"k": 1, "v": "newer"}]), gateway=1)
             wait([sending], timeout=1)
         sending.result()

@@ -26,6 +26,9 @@ pub struct Definitions {
     pub statements: Vec<Definition>,
     /// The turn that their gateway wants, should they be outdated.
     pub turn: Option<Turn>,
+    /// The transactions whose staged records take effect with them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub commits: Vec<crate::Commit>,
 }
 
 /// All that one statement does.
@@ -56,7 +59,7 @@ impl From<Definition> for Command {
     fn from(definition: Definition) -> Self {
         Self::Define(Definitions {
             statements: vec![definition],
-            turn: None,
+            ..Definitions::default()
         })
     }
 }
@@ -67,9 +70,22 @@ fn inconsistent() -> SqlError {
 
 impl ControlState {
     pub(crate) fn define(&mut self, definitions: Definitions) -> Result<(), SqlError> {
-        let answer = (self.defined(definitions.statements)).map(|next| *self = next);
-        (self.turns).note(definitions.turn, answer.is_ok(), self.clock_micros);
-        answer
+        let Definitions {
+            statements,
+            turn,
+            commits,
+        } = definitions;
+        if (commits.iter()).any(|it| it.deadline_micros < self.clock_micros) {
+            return Err(SqlError::new(OUTDATED, "a commit has come too late"));
+        }
+        let last_id = self.catalog.last_id;
+        if commits.is_empty() || !statements.is_empty() {
+            let answer = self.defined(statements).map(|next| *self = next);
+            self.turns.note(turn, answer.is_ok(), self.clock_micros);
+            answer?;
+        }
+        commits.into_iter().for_each(|it| self.commit(it, last_id));
+        Ok(())
     }
 
     /// The state that these definitions would lead to.

@@ -187,6 +187,8 @@ pub enum Change {
     },
     /// Deals with a view that cannot keep up, or notes that it has caught up.
     Lag(ViewId, LagChange),
+    /// The cut that follows holds all the records of the commits that were [entering](crate::Commits::entering).
+    CommitsEntered,
     /// Defines the next version.
     Cut(Cut),
     /// Ends the replacement with this id. Its views take over at the version that this decision has

@@ -93,6 +93,9 @@ pub struct ControlState {
     pub(crate) turns: Turns,
     /// The newest cut when each stream was created. None of its records comes before that.
     pub(crate) births: Arc<BTreeMap<u64, Arc<Cut>>>,
+    /// The transactions that have committed, and whose records no version holds yet.
+    #[serde(default)]
+    pub commits: crate::Commits,
     /// Who has created which views.
     pub owners: Arc<Owners>,
     /// Which views are read from shared views.
@@ -444,6 +447,7 @@ impl ControlState {
             Change::LoseView { view, why } => self.drop_cells(view, &why, Event::Fail(why.clone())),
             Change::Lag(view, change) => self.change_lag(view, change),
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
+            Change::CommitsEntered => self.commits.note_entered(),
             Change::Cut(cut) => self.cut(cut),
             Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
             Change::Messages(version) => self.messages = version,
@@ -479,6 +483,7 @@ impl ControlState {
     }
 
     fn cut(&mut self, mut cut: Cut) {
+        self.commits.note_cut();
         cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);
         self.advance_origin(&cut);

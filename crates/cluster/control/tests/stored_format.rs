@@ -152,7 +152,11 @@ fn a_batch_of_definitions_takes_effect_whole_or_not_at_all() {
     );
     for (second, streams) in [(second, 2), (rival, 0)] {
         let (statements, turn) = (vec![first.clone(), second], None);
-        let command = Command::Define(Definitions { statements, turn });
+        let command = Command::Define(Definitions {
+            statements,
+            turn,
+            commits: Vec::new(),
+        });
         let mut state = state.clone();
         state.apply(Entry::Command { id: 1, command }, b"an entry");
         assert_eq!(state.catalog.streams().count(), streams);

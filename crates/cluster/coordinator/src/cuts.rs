@@ -119,7 +119,9 @@ pub fn interval(
         return Duration::ZERO;
     };
     let mut grids = framed(state).filter_map(|view| view.serving());
-    let awaited = !last.hold.stride.is_full() || grids.any(|grid| grid.from > last.version);
+    let awaited = !last.hold.stride.is_full()
+        || !state.commits.is_empty()
+        || grids.any(|grid| grid.from > last.version);
     let would_help = || would_return_credit(state, liveness, last) || would_end_drain(state, last);
     let layout = &state.layout;
     let is_building = || {

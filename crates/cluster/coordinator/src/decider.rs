@@ -35,6 +35,7 @@ pub struct Decider {
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
     pub striding: Striding,
+    pub entered: crate::entering::Entered,
     pub lag: LagMonitor,
     pub routers: Routers,
     activation: crate::activation::Activation,
@@ -74,6 +75,7 @@ impl Decider {
             positions: vec![Position::default(); input_partitions as usize],
             schedule: checkpoints::CheckpointSchedule::default(),
             striding: Striding::default(),
+            entered: Default::default(),
             lag: LagMonitor::default(),
             routers: Routers::default(),
             activation: Default::default(),
@@ -201,6 +203,7 @@ impl Decider {
             && histories::are_all_ours(&self.state, &self.liveness)
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
+            let entered = self.entered.restrain(&self.state, &mut cut);
             let interval = self.policy.checkpoint_interval;
             cut.hold.stride = Arc::new(self.striding.next(&self.state, &self.policy, now));
             if changes.is_empty() {
@@ -219,6 +222,7 @@ impl Decider {
             changes.extend(self.lag.outrun_again(&self.state, &cut));
             let endings = endings::changes(&self.state, cut.version);
             let is_full = cut.hold.stride.is_full();
+            changes.extend(entered);
             changes.push(Change::Cut(cut));
             changes.extend(endings.take_while(|_| is_full));
         }

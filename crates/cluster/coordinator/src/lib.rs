@@ -26,6 +26,7 @@ mod decider;
 mod departures;
 mod drains;
 mod endings;
+mod entering;
 mod gauges;
 mod gone;
 mod held_input;
@@ -316,6 +317,11 @@ impl Coordinator {
                 let was_waiting = decider.awaits_cut();
                 decider.note_positions(&positions);
                 return !was_waiting;
+            }
+            Incoming::Notice(_, Notice::Entered(stages)) => {
+                for (stage, position) in stages {
+                    decider.entered.note(stage, position.offset);
+                }
             }
             Incoming::Notice(_, Notice::Stored(view, cell, sample)) => {
                 (decider.views).observe_stored(view, decider.liveness.now, cell, sample);

@@ -53,6 +53,12 @@ impl PartitionState {
         }
     }
 
+    /// Whether it holds no part of a large statement.
+    pub fn is_small(&self) -> bool {
+        const MAX_STAGED_BYTES: usize = 256 << 10;
+        self.unfinished.is_empty() && self.claims.staged_bytes() <= MAX_STAGED_BYTES
+    }
+
     /// Sums up the records that have just been admitted. `catalog` may be too old to contain their stream.
     pub fn note(&mut self, fresh: &Fresh, catalog: &Catalog) -> Result<(), Malformed> {
         for (stream, bytes) in fresh.stream_bytes() {

@@ -8,7 +8,7 @@
 use std::time::Duration;
 
 use skewproof_control::{
-    Answer, Command, ControlState, Definition, Definitions, OUTDATED, Owner, Turn, timing,
+    Answer, Command, Commit, ControlState, Definition, Definitions, OUTDATED, Owner, Turn, timing,
 };
 use skewproof_query::SqlError;
 use tokio::runtime::{Handle, RuntimeFlavor};
@@ -27,6 +27,8 @@ pub(crate) struct Batches {
     /// Held while any definition is compiled, and while the batch is logged.
     open: Mutex<Option<Batch>>,
     opened: Notify,
+    /// Held by a commit that fills a relation which it creates, since two of those would choose the same id.
+    pub filling: Mutex<()>,
 }
 
 struct Batch {
@@ -34,6 +36,7 @@ struct Batch {
     state: ControlState,
     opened_at: Instant,
     statements: Vec<Definition>,
+    commits: Vec<Commit>,
     waiting: Vec<oneshot::Sender<Answer>>,
 }
 
@@ -53,6 +56,20 @@ impl Client {
         submission: &Submission,
         attempt: impl Fn(&ControlState) -> Result<(Option<Definition>, T), SqlError>,
     ) -> Result<T, SqlError> {
+        let attempt = |state: &ControlState| {
+            let (definition, outcome) = attempt(state)?;
+            Ok((Vec::from_iter(definition), None, outcome))
+        };
+        self.log_together(author, submission, attempt).await
+    }
+
+    /// The same for several definitions, and perhaps a commit of staged records, which take effect together.
+    pub(crate) async fn log_together<T>(
+        &self,
+        author: Option<&Owner>,
+        submission: &Submission,
+        attempt: impl Fn(&ControlState) -> Result<(Vec<Definition>, Option<Commit>, T), SqlError>,
+    ) -> Result<T, SqlError> {
         loop {
             let turn = self.turn_of(author).await?;
             let mut open = self.lock_unless_outage(&self.0.batches.open).await?;
@@ -61,11 +78,14 @@ impl Client {
                 None => self.new_batch().await?,
             };
             let outcome = aside(|| {
-                let (definition, outcome) = attempt(&batch.state)?;
-                if let Some(definition) = definition {
-                    batch.state.change_catalog(definition.clone())?;
+                let (definitions, commit, outcome) = attempt(&batch.state)?;
+                if !definitions.is_empty() {
+                    let mut next = batch.state.clone();
+                    (definitions.iter()).try_for_each(|it| next.change_catalog(it.clone()))?;
                     submission.begin();
-                    batch.statements.push(definition);
+                    batch.state = next;
+                    batch.statements.extend(definitions);
+                    batch.commits.extend(commit);
                 }
                 Ok(outcome)
             });
@@ -108,6 +128,7 @@ impl Client {
             state,
             opened_at: Instant::now(),
             statements: Vec::new(),
+            commits: Vec::new(),
             waiting: Vec::new(),
         })
     }
@@ -123,6 +144,7 @@ impl Client {
             let length = timing::SHORTEST_TURN + 2 * batch.opened_at.elapsed();
             let definitions = Definitions {
                 statements: batch.statements,
+                commits: batch.commits,
                 turn: has_lost.then(|| Turn {
                     gateway: self.0.endpoint.node().name.clone(),
                     micros: length.min(timing::LONGEST_TURN).as_micros() as i64,

@@ -57,12 +57,17 @@ impl Client {
                 outcome => outcome?,
             };
         }
+        self.until_ready(&defined).await.map(|()| defined)
+    }
+
+    /// Waits for the view that a logged definition has created, resumed or found.
+    pub(crate) async fn until_ready(&self, defined: &Defined) -> Result<(), SqlError> {
         if let Some(view) = defined.view.as_ref().or(defined.resumed.as_ref()) {
             self.until_built(view, defined.view.is_some()).await?;
         } else if let Some(view) = &defined.existing_view {
             self.until_name_is_built(view.clone()).await?;
         }
-        Ok(defined)
+        Ok(())
     }
 
     /// Waits for the view that IF NOT EXISTS has found. That view's own CREATE may yet fail and drop

@@ -218,7 +218,7 @@ impl Client {
         outcomes
     }
 
-    fn count_records(&self, count: u64, refusal: Option<&Refusal>) {
+    pub(crate) fn count_records(&self, count: u64, refusal: Option<&Refusal>) {
         let mut report = self.0.endpoint.report();
         let admission = report.admission.get_or_insert_default();
         match refusal {
@@ -249,7 +249,7 @@ impl Client {
     }
 
     /// The number of input partitions. A new cluster has none until a coordinator has led it.
-    async fn input_partitions(&self) -> Result<u32, Refusal> {
+    pub(crate) async fn input_partitions(&self) -> Result<u32, Refusal> {
         let control = &self.0.control;
         if let Some(count) = control.state().input_partitions() {
             return Ok(count);

@@ -376,12 +376,23 @@ impl Client {
         &self,
         choose: impl Fn(&ControlState) -> Pinned,
     ) -> Result<Snapshot, SqlError> {
-        let head = self.0.control.state().head();
-        let is_due =
-            |state: &ControlState| state.halted.is_some() || choose(state).head(state) >= head;
-        let state = timeout(timing::READ_DEADLINE, self.0.control.until(is_due)).await;
-        halted(&*state.map_err(|_| unavailable("no new version is being made"))?)?;
-        Ok(self.pin_newest(choose))
+        loop {
+            let epoch = self.0.control.state().catalog_epoch;
+            if !self.0.control.state().commits.is_empty() {
+                Box::pin(self.until_rows_match_catalog(&choose)).await?;
+            }
+            let head = self.0.control.state().head();
+            let is_due =
+                |state: &ControlState| state.halted.is_some() || choose(state).head(state) >= head;
+            let state = timeout(timing::READ_DEADLINE, self.0.control.until(is_due)).await;
+            halted(&*state.map_err(|_| unavailable("no new version is being made"))?)?;
+            let snapshot = self.pin_newest(&choose);
+            // A commit may have changed the catalog meanwhile, and have its rows in a later version.
+            let state = &snapshot.pin.state;
+            if state.catalog_epoch == epoch || snapshot.version() == state.head() {
+                return Ok(snapshot);
+            }
+        }
     }
 
     /// The newest version that this gateway knows, which may be older than another gateway's.

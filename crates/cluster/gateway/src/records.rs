@@ -79,7 +79,9 @@ impl Snapshot {
 impl Client {
     /// The same at the newest version, which no view has to keep meanwhile.
     pub async fn records(&self, selection: &Selection) -> Result<Fetched, SqlError> {
-        let cut = self.fresh_state().await?.cuts.back().cloned();
+        self.fresh_state().await?;
+        (self.until_rows_match_catalog(&|_| crate::Pinned::Everything)).await?;
+        let cut = self.0.control.state().cuts.back().cloned();
         self.records_at(selection, cut.as_deref()).await
     }
 

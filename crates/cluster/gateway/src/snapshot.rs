@@ -134,6 +134,12 @@ impl Snapshot {
         if state.catalog.successor(&rows.view).is_none() {
             readable(&state, &rows.view)?;
         }
+        if (pin.state.commits.behind_catalog())
+            .any(|it| rows.view.streams().any(|own| own.id == it.stream))
+        {
+            let why = "a commit has changed the catalog, and has yet to reach this view";
+            return Err(ReadError::Unavailable(Unavailable(why.into())));
+        }
         let cells = (client.remote(pin)).cells(Provider::of(&pin.state, rows.view.id), None)?;
         cells.check_complete()?;
         let rows = pin.state.provided(rows);

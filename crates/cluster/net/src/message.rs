@@ -89,6 +89,8 @@ pub enum Notice {
         Vec<LastRecords>,
         Vec<(ViewId, Traffic)>,
     ),
+    /// Router to leader: stages of entering commits, each with a prefix of its partition in which it has ended.
+    Entered(Vec<(skewproof_control::StageId, Position)>),
     /// Coordinator to worker: the whole layout.
     Layout(Arc<Layout>),
     /// Coordinator to worker: the difference from the previous layout.

@@ -20,8 +20,7 @@ impl Landmarks {
     pub fn note(&mut self, partition: u32, state: &PartitionState) {
         let (all, newest) = (self.0.entry(partition).or_default(), state.position.offset);
         // The pieces of a large statement are not worth keeping.
-        if !state.unfinished.is_empty() || all.last().is_some_and(|it| it.position.offset >= newest)
-        {
+        if !state.is_small() || all.last().is_some_and(|it| it.position.offset >= newest) {
             return;
         }
         all.push(state.clone());

@@ -38,6 +38,7 @@ mod rerouting;
 mod retrace;
 mod scans;
 mod sifting;
+mod stages;
 mod tape;
 mod triage;
 
@@ -110,6 +111,7 @@ pub async fn run(
         striders_time: Default::default(),
         derived: DerivedStreams::new(endpoint.clone(), control.clone(), background.pace.clone()),
         rerouting: rerouting::Rerouting::new(background.means()),
+        stages: stages::Stages::new(endpoint.clone(), log.clone()),
         errands: Errands::new(background.means()),
         background,
         endpoint,
@@ -147,6 +149,7 @@ struct Router {
     framer: Framer,
     background: Background,
     errands: Errands,
+    stages: stages::Stages,
     deferred: Deferred,
     rerouting: rerouting::Rerouting,
     late: Late,
@@ -179,12 +182,15 @@ impl Router {
                 never = self.derived.run() => match never {},
                 () = self.background.run() => {}
                 () = self.errands.run() => {}
+                () = self.stages.run() => self.stages.review(&self.state, &self.intake),
                 () = sleep_until(report_at), if self.report_at.is_some() => self.report_positions(),
                 _ = traffic.tick() => {
                     self.probe_workers();
                     self.watch_workers_if_stalled();
                     self.report_traffic();
                     self.pad_partitions();
+                    self.stages.review(&self.state, &self.intake);
+                    self.stages.report(&self.state, &self.intake);
                     self.errands.end_abandoned();
                     self.review_views();
                 }
@@ -286,6 +292,7 @@ impl Router {
             self.late.adopt(&state.layout);
         }
         self.derived.adopt(&state);
+        self.stages.review(&state, &self.intake);
         self.adopt_partitions();
     }
 
@@ -385,6 +392,7 @@ impl Router {
         let spacing = timing::MIN_POSITION_REPORT_SPACING
             .max(timing::POSITION_REPORT_SPACING * self.state.layout.routers() as u32);
         (self.report_at, self.quiet_until) = (None, Instant::now() + spacing);
+        self.stages.report(&self.state, &self.intake);
         if let Some((leader, _)) = &self.state.leader {
             let report = self.positions(Vec::new());
             let report = self.endpoint.encode_notice(report);

@@ -85,7 +85,7 @@ pub struct Diverged {
 
 impl PartitionReader {
     pub fn new(partition: u32, version: Version, closed: PartitionState) -> Self {
-        let without_pieces = (closed.unfinished.is_empty()).then(|| (version, closed.clone()));
+        let without_pieces = (closed.is_small()).then(|| (version, closed.clone()));
         Self {
             partition,
             version,
@@ -138,7 +138,8 @@ impl PartitionReader {
         self.newest().position
     }
 
-    fn newest(&self) -> &PartitionState {
+    /// The state after all that has been read.
+    pub fn newest(&self) -> &PartitionState {
         self.uncut.back().map_or(&self.closed, |entry| &entry.after)
     }
 
@@ -171,9 +172,10 @@ impl PartitionReader {
         (read.checked_sub(1)).map_or(self.version, |last| control.cuts[last].version)
     }
 
-    /// Whether a logged cut is waiting for more of this partition.
+    /// Whether a logged cut is waiting for more of this partition, or the next waits for a stage's end in it.
     pub fn is_behind(&self, control: &ControlState) -> bool {
-        control.head() > self.version && self.ready_cut(control).is_none()
+        (control.head() > self.version && self.ready_cut(control).is_none())
+            || crate::stages::entering(control, self.partition, self.newest()).any(|it| !it.1)
     }
 
     pub fn uncut_records(&self) -> usize {
@@ -272,7 +274,7 @@ impl PartitionReader {
         }
         let before = std::mem::replace(&mut self.version, cut.version);
         self.last_records.retain(|_, last| *last > end.offset);
-        if self.closed.unfinished.is_empty() {
+        if self.closed.is_small() {
             self.without_pieces = Some((cut.version, self.closed.clone()));
         }
         if let Some((start, _)) =

@@ -19,7 +19,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::entry::{Request, pack_requests};
 use crate::saving::{Answer, Doubt, Saving, stopped};
 use crate::{
-    MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Records, RequestId, Stamp, partition_of, pieces,
+    Guard, MAX_RECORDS_BYTES, MAX_TOGETHER_BYTES, Producer, Records, RequestId, Stamp,
+    partition_of, pieces,
 };
 
 /// The records that may be waiting or on their way, over all partitions.
@@ -73,6 +74,8 @@ type Outcome = Result<Receipt, Refusal>;
 pub struct Appender {
     /// A queue for each partition. The semaphore `room` bounds their total size.
     queues: Arc<[mpsc::UnboundedSender<Waiting>]>,
+    /// For the requests that are an entry by themselves, each with its partition.
+    alone: mpsc::UnboundedSender<(u32, Waiting)>,
     room: Arc<Semaphore>,
 }
 
@@ -122,13 +125,15 @@ impl Appender {
             })
             .unzip();
         let room = Arc::new(Semaphore::new(MAX_HELD_BYTES));
+        let (alone, stages) = mpsc::unbounded_channel();
         (
             Self {
                 queues: queues.into(),
+                alone,
                 room,
             },
             async move {
-                join_all(writers).await;
+                tokio::join!(biased; join_all(writers), write_alone(log, stages, stamp));
             },
         )
     }
@@ -151,14 +156,19 @@ impl Appender {
 
     /// The same, without waiting for the outcome. A request that `is_in_turn` is appended only once the
     /// partition's earlier such requests are saved or have failed, or else behind them in one entry.
+    /// A [stage](crate::Stage) gets an entry of its own, at once.
     pub fn submit(
         &self,
         partition: u32,
         records: Vec<Records>,
         is_in_turn: bool,
     ) -> Result<Saving, Refusal> {
+        let first = records.first().map(|it| &it.producer);
+        let is_stage = matches!(first, Some(Producer::Guarded(Guard::Stage(_))));
         let records = Vec::from_iter(records.into_iter().map(Request::from));
         let bytes = records.iter().map(|it| it.bytes).sum::<usize>();
+        // A stage's head does not count against the limit of its records.
+        let bytes = bytes - if is_stage { records[0].bytes } else { 0 };
         let largest = records.iter().map(|it| it.bytes).max().unwrap_or(0);
         for (bytes, limit) in [(largest, MAX_RECORDS_BYTES), (bytes, MAX_TOGETHER_BYTES)] {
             if bytes > limit {
@@ -188,7 +198,10 @@ impl Appender {
                 is_in_turn,
             },
         };
-        queue.send(waiting).map_err(|_| stopped())?;
+        match is_stage {
+            true => (self.alone.send((partition, waiting))).map_err(|_| stopped())?,
+            false => queue.send(waiting).map_err(|_| stopped())?,
+        }
         Ok(Saving(outcome))
     }
 }
@@ -221,27 +234,49 @@ async fn write_partition(
             true => Some(tokio::task::unconstrained(turn.lock()).await),
             false => None,
         };
-        let stamp = stamp();
-        let outcome = append(log.as_ref(), partition, records, stamp).await;
-        for ticket in tickets {
-            let request = RequestId {
-                entry: stamp.id,
-                ..ticket.request
-            };
-            let doubt = outcome.is_err().then_some(Doubt {
-                partition: partition.index,
-                stream: request.stream,
-                stamp,
-            });
-            let receipt = outcome.clone().map(|offset| Receipt {
-                partition: partition.index,
-                offset,
-                request,
-            });
-            ticket.answer(receipt, doubt);
-        }
+        write_entry(log.as_ref(), partition, (records, tickets), stamp()).await;
     };
     entries.for_each_concurrent(MAX_APPENDS, write).await;
+}
+
+async fn write_alone(
+    log: Arc<dyn Log>,
+    mut queue: mpsc::UnboundedReceiver<(u32, Waiting)>,
+    stamp: impl Fn() -> Stamp + Sync,
+) {
+    let write = |(index, mut waiting): (u32, Waiting)| {
+        waiting.ticket.request.stream = waiting.records[0].stream;
+        let entry = (waiting.records, vec![waiting.ticket]);
+        write_entry(log.as_ref(), Partition::input(index), entry, stamp())
+    };
+    let entries = futures::stream::poll_fn(|context| queue.poll_recv(context));
+    entries.for_each_concurrent(None, write).await;
+}
+
+async fn write_entry(
+    log: &dyn Log,
+    partition: Partition,
+    (records, tickets): (Vec<Request>, Vec<Ticket>),
+    stamp: Stamp,
+) {
+    let outcome = append(log, partition, records, stamp).await;
+    for ticket in tickets {
+        let request = RequestId {
+            entry: stamp.id,
+            ..ticket.request
+        };
+        let doubt = outcome.is_err().then_some(Doubt {
+            partition: partition.index,
+            stream: request.stream,
+            stamp,
+        });
+        let receipt = outcome.clone().map(|offset| Receipt {
+            partition: partition.index,
+            offset,
+            request,
+        });
+        ticket.answer(receipt, doubt);
+    }
 }
 
 /// How long to gather after an entry of this many bytes.

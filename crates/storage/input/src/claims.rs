@@ -9,10 +9,12 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
+use bytes::Bytes;
+use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::entry::Entry;
-use crate::{Claim, Guard, Producer, Verdict, key_hashes};
+use crate::guard::{KeyPrint, key_prints};
+use crate::{Claim, Guard, Stage, Staged, Verdict, key_hashes};
 
 /// A claim holds others back for this long after it was last logged.
 const TURN_MICROS: u64 = 10_000_000;
@@ -30,6 +32,14 @@ pub struct Claims {
     open: Vec<Open>,
     /// The ids of the entries that are [void](Guard::Void). They are rare, and may land however late.
     void: imbl::OrdSet<u64>,
+    /// In the order of the log.
+    #[serde(deserialize_with = "none_if_absent")]
+    staged: Vec<Staged>,
+}
+
+/// The checkpoints of earlier releases end before that field.
+fn none_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Staged>, D::Error> {
+    Ok(Vec::deserialize(rest).unwrap_or_default())
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,6 +71,39 @@ pub(crate) struct Moment {
 }
 
 impl Claims {
+    /// The stages that have not ended.
+    pub fn staged(&self) -> &[Staged] {
+        &self.staged
+    }
+
+    /// The size of their entries.
+    pub fn staged_bytes(&self) -> usize {
+        self.staged.iter().map(|it| it.entry.len()).sum()
+    }
+
+    /// Keeps `entry`, which `stage` heads, if the verdict is [`Verdict::Unchanged`].
+    pub(crate) fn stage(&mut self, stage: &Arc<Stage>, entry: Bytes, at: Moment) -> Verdict {
+        let keys = stage.keys.as_deref();
+        let is_ahead = |it: &Staged| {
+            stage.is_joint && stage.is_judged() && it.stage.is_joint && it.holds(at.table, keys)
+        };
+        let verdict = match &stage.guard {
+            _ if self.staged.iter().any(is_ahead) => Verdict::Behind,
+            Some(guard) => self.judge_for(guard, keys, at).unwrap_or(Verdict::InDoubt),
+            None => Verdict::Unchanged,
+        };
+        if verdict == Verdict::Unchanged {
+            (self.staged).push(Staged::new(at.table, stage.clone(), entry));
+        }
+        verdict
+    }
+
+    /// Takes a stage out, and says how many of the others came before it.
+    pub(crate) fn unstage(&mut self, id: u64) -> Option<(Staged, usize)> {
+        let place = self.staged.iter().position(|it| it.stage.id == id)?;
+        Some((self.staged.remove(place), place))
+    }
+
     /// Call this before each entry.
     pub(crate) fn age(&mut self, time_micros: i64) {
         self.open.retain_mut(|it| {
@@ -72,8 +115,7 @@ impl Claims {
 
     /// Whether this entry is void, or makes its id so.
     pub(crate) fn note_void(&mut self, entry: &Entry) -> bool {
-        let first = entry.sections.first().and_then(|it| it.runs.first());
-        if first.is_some_and(|it| it.producer == Producer::Guarded(Guard::Void)) {
+        if let Some((_, Guard::Void)) = entry.guard() {
             self.void.insert(entry.stamp.id);
         }
         self.void.contains(&entry.stamp.id)
@@ -81,13 +123,18 @@ impl Claims {
 
     /// Acts on a guard, and returns its verdict if it gets one of its own.
     pub(crate) fn judge(&mut self, guard: &Guard, at: Moment) -> Option<Verdict> {
+        self.judge_for(guard, None, at)
+    }
+
+    /// The same for a commit that may have named its `keys`, though it has no claim.
+    fn judge_for(&mut self, guard: &Guard, keys: Option<&[u64]>, at: Moment) -> Option<Verdict> {
         match *guard {
             Guard::Emptying { guarded, .. } if guarded != at.guarded => Some(Verdict::InDoubt),
             Guard::Commit { since, claim } | Guard::Emptying { since, claim, .. } => {
                 let own = claim.and_then(|(id, _)| self.find(id));
                 let is_intact = (own.map(|own| &self.open[own]))
                     .is_some_and(|it| it.is_intact && claim == Some((it.claim.id, it.round)));
-                let verdict = self.verdict(own, is_intact || at.records <= since, at);
+                let verdict = self.verdict(own, keys, (since, is_intact), at);
                 if let (Some(own), Verdict::Unchanged) = (own, verdict) {
                     self.open.remove(own);
                 }
@@ -95,19 +142,22 @@ impl Claims {
             }
             Guard::Claim(ref claim, round) => {
                 let own = self.open(claim, round, at);
-                Some(self.verdict(Some(own), at.records <= claim.since, at))
+                Some(self.verdict(Some(own), None, (claim.since, false), at))
             }
             Guard::Release(id) => {
                 self.open.retain(|it| it.claim.id != id);
                 None
             }
-            Guard::Continued | Guard::Void => None,
+            Guard::Continued | Guard::Void | Guard::Stage(_) | Guard::EndStage { .. } => None,
         }
     }
 
-    /// Notes that these `rows` of a section have entered its table.
-    pub(crate) fn notice(&mut self, keys: &mut SectionKeys, rows: Range<usize>) {
+    /// Notes that these `rows` of a section have entered its table. They come after so many of the `stages`.
+    pub(crate) fn notice(&mut self, keys: &mut SectionKeys, rows: Range<usize>, stages: usize) {
         let table = keys.entry.sections[keys.section].stream;
+        for earlier in (self.staged.iter_mut().take(stages)).filter(|it| it.stream == table) {
+            earlier.overtake(keys, &rows);
+        }
         let mut entered = None;
         for open in (self.open.iter_mut()).filter(|it| it.table == table && it.is_intact) {
             let entered = entered.get_or_insert_with(|| keys.sorted(&open.claim.key_slots, &rows));
@@ -119,17 +169,28 @@ impl Claims {
         self.open.iter().position(|it| it.claim.id == id)
     }
 
-    /// A commit without a claim has not named its keys, so it is behind all the table's claims.
-    fn verdict(&self, own: Option<usize>, is_unchanged: bool, at: Moment) -> Verdict {
-        let keys = own.and_then(|own| self.open[own].claim.keys.as_deref());
+    /// A commit that has named no keys is behind all the table's claims and stages.
+    fn verdict(
+        &self,
+        own: Option<usize>,
+        keys: Option<&[u64]>,
+        (since, is_intact): (u64, bool),
+        at: Moment,
+    ) -> Verdict {
+        let keys = own.map_or(keys, |own| self.open[own].claim.keys.as_deref());
+        // A commit that depends on no row lets puts count as later, and so those that are staged too.
+        let is_awaited = |it: &Staged| {
+            it.holds(at.table, keys) && (since < u64::MAX || it.stage.guard.is_some())
+        };
         let is_ahead =
             |it: &Open| it.table == at.table && it.has_turn(at.time_micros) && it.claim.meets(keys);
         match self.open[..own.unwrap_or(self.open.len())]
             .iter()
             .any(is_ahead)
+            || self.staged.iter().any(is_awaited)
         {
             true => Verdict::Behind,
-            false if is_unchanged => Verdict::Unchanged,
+            false if is_intact || at.records <= since => Verdict::Unchanged,
             false => Verdict::InDoubt,
         }
     }
@@ -167,6 +228,8 @@ pub(crate) struct SectionKeys<'a> {
     pub entry: &'a Entry,
     pub section: usize,
     hashes: Option<Vec<u64>>,
+    /// With the slots that they are of. An early stage may have those of another table.
+    prints: Option<(Vec<usize>, Vec<KeyPrint>)>,
 }
 
 impl<'a> SectionKeys<'a> {
@@ -175,7 +238,17 @@ impl<'a> SectionKeys<'a> {
             entry,
             section,
             hashes: None,
+            prints: None,
         }
+    }
+
+    /// One for each record, unless they cannot be read.
+    pub fn prints(&mut self, slots: &[usize]) -> Option<&[KeyPrint]> {
+        if self.prints.as_ref().is_none_or(|it| it.0 != slots) {
+            let records = self.entry.batch(self.section, slots).ok()?;
+            self.prints = Some((slots.to_vec(), key_prints(&records, slots)));
+        }
+        self.prints.as_ref().map(|it| &it.1[..])
     }
 
     /// `None` if they cannot be read, and so might be any. A table's key always has the same `slots`.

@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{Allowance, Block};
 use crate::column::Column;
 use crate::flat::Flat;
-use crate::{Malformed, Producer, Records, SEQUENCE_LIMIT};
+use crate::{Guard, Malformed, Producer, Records, SEQUENCE_LIMIT};
 
 /// The number 4 is taken: it marks a piece of an entry.
 const FORMAT_VERSION: u8 = 3;
@@ -259,6 +259,15 @@ impl Entry {
             sections,
             columns,
         })
+    }
+
+    /// The guard of its first request, if that has one, and that request's stream.
+    pub fn guard(&self) -> Option<(u64, &Guard)> {
+        let section = self.sections.first()?;
+        match &section.runs.first()?.producer {
+            Producer::Guarded(guard) => Some((section.stream, guard)),
+            _ => None,
+        }
     }
 
     pub fn bytes(&self) -> usize {

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 
 use crate::entry::Entry;
-use crate::{Malformed, Verdict};
+use crate::{Guard, Malformed, Producer, Records, Stamp, Verdict, pack_stamped};
 
 /// More than the largest request takes, with the others that may share its entry.
 const MAX_ORDINARY_BYTES: usize = 32 << 20;
@@ -28,6 +28,27 @@ pub struct Fresh {
 }
 
 impl Fresh {
+    /// Stands for an entry at which no record enters, and whose first request gets this verdict.
+    pub(crate) fn of_verdict(
+        stream: u64,
+        stamp: Stamp,
+        verdict: Option<Verdict>,
+    ) -> Result<Self, Malformed> {
+        let request = Records::none(stream, Producer::ALL);
+        Ok(Self {
+            entry: Entry::open(pack_stamped(&[request], stamp)?)?,
+            rows: vec![Vec::new()],
+            positions: vec![0],
+            verdicts: BTreeMap::from_iter(verdict.map(|it| ((0, 0), it))),
+        })
+    }
+
+    /// Whose records they are, if they have waited in a [stage](crate::Stage).
+    pub fn staged_by(&self) -> Option<&Producer> {
+        let last = self.entry.sections.last()?.runs.last()?;
+        matches!(self.entry.guard(), Some((_, Guard::Stage(_)))).then_some(&last.producer)
+    }
+
     /// A stream's id and a number of fresh records, for each part of the entry. A stream may have several.
     pub fn streams(&self) -> impl Iterator<Item = (u64, usize)> {
         let sections = self.entry.sections.iter().zip(&self.rows);

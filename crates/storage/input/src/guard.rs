@@ -11,6 +11,8 @@ use arrow::datatypes::{DataType, Float64Type};
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
+use crate::Stage;
+
 /// A message about one table, which travels as the [`Producer`](crate::Producer) of a request.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Guard {
@@ -39,6 +41,15 @@ pub enum Guard {
         /// As in [`Self::Commit`].
         claim: Option<(u64, u32)>,
     },
+    /// Holds the rest of its entry back. It has no records.
+    Stage(Arc<Stage>),
+    /// Ends a stage, and is alone in its entry. Its verdict is [`Verdict::Unchanged`] if the records enter.
+    EndStage {
+        /// The stage's id.
+        id: u64,
+        /// Whether its records enter, or are discarded.
+        enters: bool,
+    },
 }
 
 /// Asks readers to notice records of some keys, and to have other commits of those keys wait.
@@ -60,14 +71,19 @@ impl Claim {
 
     /// Whether it has any of `keys`, which are given as its own are.
     pub(crate) fn meets(&self, keys: Option<&[u64]>) -> bool {
-        let (Some(mut few), Some(mut many)) = (self.keys.as_deref(), keys) else {
-            return true;
-        };
-        if few.len() > many.len() {
-            (few, many) = (many, few);
-        }
-        few.iter().any(|key| many.binary_search(key).is_ok())
+        meet(self.keys.as_deref(), keys)
     }
+}
+
+/// Whether two sets of keys, given as in a [`Claim`], have one in common.
+pub(crate) fn meet(left: Option<&[u64]>, right: Option<&[u64]>) -> bool {
+    let (Some(mut few), Some(mut many)) = (left, right) else {
+        return true;
+    };
+    if few.len() > many.len() {
+        (few, many) = (many, few);
+    }
+    few.iter().any(|key| many.binary_search(key).is_ok())
 }
 
 /// What readers made of a commit or a claim.
@@ -96,7 +112,19 @@ impl Verdict {
 
 /// For each record, a hash of these columns that is the same for equal keys. Saved logs depend on it.
 pub fn key_hashes(records: &RecordBatch, columns: &[usize]) -> Vec<u64> {
-    let (seed, mut hashes) = (Seed::default(), vec![0; records.num_rows()]);
+    hashes(records, columns, false)
+}
+
+/// A key's [hash](key_hashes) and a second one, which together differ for different keys.
+pub(crate) type KeyPrint = (u64, u64);
+
+pub(crate) fn key_prints(records: &RecordBatch, columns: &[usize]) -> Vec<KeyPrint> {
+    let [first, second] = [false, true].map(|it| hashes(records, columns, it));
+    first.into_iter().zip(second).collect()
+}
+
+fn hashes(records: &RecordBatch, columns: &[usize], is_second: bool) -> Vec<u64> {
+    let (seed, mut hashes) = (Seed::default(), vec![is_second.into(); records.num_rows()]);
     for array in columns.iter().filter_map(|at| records.columns().get(*at)) {
         let (data, width) = (array.to_data(), array.data_type().primitive_width());
         let present = (hashes.iter_mut().enumerate()).filter(|(row, _)| array.is_valid(*row));
@@ -113,6 +141,7 @@ pub fn key_hashes(records: &RecordBatch, columns: &[usize]) -> Vec<u64> {
                 (_, Some(width)) => {
                     add(&data.buffers()[0][(data.offset() + row) * width..][..width]);
                 }
+                (DataType::Binary, _) if is_second => add(array.as_binary::<i32>().value(row)),
                 // Equal numbers without a precision may have different bytes.
                 _ => {}
             }

@@ -24,6 +24,7 @@ mod producer;
 mod readings;
 mod saving;
 mod seen;
+mod stages;
 mod topic_note;
 mod topic_place;
 mod vectors;
@@ -45,6 +46,7 @@ pub use pieces::Unfinished;
 pub use producer::{DEFAULT_USER, Producer, affinity_of, partition_of};
 pub use saving::{Doubt, Ending, Saving};
 pub use seen::{Progress, Seen};
+pub use stages::{Stage, Staged, stage_ending};
 pub use topic_note::{FirstMessage, Span, TopicNote, TopicSummaries};
 pub use topic_place::TopicPlace;
 

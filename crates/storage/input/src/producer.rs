@@ -109,6 +109,9 @@ impl Producer {
     pub(crate) fn bytes(&self) -> usize {
         match self {
             Self::Client { user, name } => user.len() + name.len(),
+            Self::Guarded(Guard::Stage(stage)) => {
+                size_of::<Self>() + stage.keys.as_deref().map_or(0, size_of_val)
+            }
             Self::Guarded(Guard::Claim(claim, _)) => {
                 size_of::<Self>() + claim.keys.as_deref().map_or(0, size_of_val)
             }

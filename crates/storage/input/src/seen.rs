@@ -12,7 +12,7 @@
 //! that reported failure may also land in the log twice, so the filter remembers the ids of the
 //! latest entries that had such records.
 //!
-//! It also leaves out the guarded commits that [`Claims`] does not let in.
+//! It also leaves out the guarded commits that [`Claims`] does not let in, and holds [stages](crate::Stage) back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::claims::{Moment, SectionKeys};
 use crate::entry::Entry;
-use crate::{Claims, Fresh, Malformed, Producer, Tally, Verdict};
+use crate::{Claims, Fresh, Guard, Malformed, Producer, Stamp, Tally, Verdict};
 
 /// How many entry ids are remembered. A gateway takes at least 20 s to write that many small
 /// entries to a partition, and an append is abandoned after 5 s.
@@ -73,11 +73,26 @@ impl Seen {
 
     /// The same in a partition that may have guarded commits. `claims` must have been given the same entries.
     pub fn admit_under(&mut self, entry: Bytes, claims: &mut Claims) -> Result<Fresh, Malformed> {
-        let entry = Entry::open(entry)?;
+        let (entry, bytes) = (Entry::open(entry.clone())?, entry);
         claims.age(entry.stamp.time_micros);
         let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
         let is_repeat = runs.any(|run| run.producer.is_unnumbered())
             && (self.note_entry(entry.stamp.id) | claims.note_void(&entry));
+        match entry.guard() {
+            Some((table, Guard::Stage(stage))) => {
+                let blank = StreamSeen::default();
+                let at = (self.streams.get(&table).unwrap_or(&blank)).moment(table, entry.stamp);
+                let verdict = (!is_repeat).then(|| claims.stage(stage, bytes, at));
+                return Fresh::of_verdict(table, entry.stamp, verdict);
+            }
+            Some((table, &Guard::EndStage { id, enters })) if !is_repeat => {
+                return match claims.unstage(id).filter(|_| enters) {
+                    Some((staged, earlier)) => self.enter(&staged, earlier, entry.stamp, claims),
+                    None => Fresh::of_verdict(table, entry.stamp, Some(Verdict::InDoubt)),
+                };
+            }
+            _ => {}
+        }
         let mut verdicts = BTreeMap::new();
         let note = |at: usize| {
             let stream = self.streams.entry(entry.sections[at].stream).or_default();
@@ -96,6 +111,39 @@ impl Seen {
             rows,
             positions,
             verdicts,
+        })
+    }
+
+    /// Admits the records of a stage, which came after so many `earlier` ones, at the entry with this `stamp`.
+    fn enter(
+        &mut self,
+        staged: &crate::Staged,
+        earlier: usize,
+        stamp: Stamp,
+        claims: &mut Claims,
+    ) -> Result<Fresh, Malformed> {
+        let mut entry = Entry::open(staged.entry.clone())?;
+        entry.stamp = stamp;
+        let (mut rows, mut positions) = (Vec::new(), Vec::new());
+        for (at, section) in entry.sections.iter().enumerate() {
+            let stream = self.streams.entry(section.stream).or_default();
+            positions.push(stream.tally.records.total());
+            let mut keys = SectionKeys::new(&entry, at);
+            let standing = staged.standing(&mut keys);
+            let count = standing.iter().map(Range::len).sum::<usize>() as u64;
+            if let Some(run) = section.runs.last().filter(|_| count > 0) {
+                let seen = stream.producers.entry(run.producer.counted_as());
+                seen.or_default().numbers.next += count;
+                stream.tally.records.add(count, stamp.time_micros);
+                claims.notice(&mut keys, 0..section.rows(), earlier);
+            }
+            rows.push(standing);
+        }
+        Ok(Fresh {
+            entry,
+            rows,
+            positions,
+            verdicts: BTreeMap::from([((0, 0), Verdict::Unchanged)]),
         })
     }
 
@@ -162,6 +210,15 @@ impl Seen {
 }
 
 impl StreamSeen {
+    fn moment(&self, table: u64, stamp: Stamp) -> Moment {
+        Moment {
+            table,
+            records: self.tally.records.total(),
+            guarded: (self.producers.get(&Producer::ALL)).map_or(0, |it| it.numbers.next),
+            time_micros: stamp.time_micros,
+        }
+    }
+
     /// Whether this is a claim of a topic's span that has been claimed already.
     fn is_span_taken(&self, producer: &Producer) -> bool {
         producer.least_rival().is_some_and(|least| {
@@ -186,13 +243,7 @@ impl StreamSeen {
         for (index, run) in section.runs.iter().enumerate() {
             let mut enters = run.rows > 0 || run.skipped > 0;
             if let (Producer::Guarded(guard), false) = (&run.producer, is_repeat) {
-                let moment = Moment {
-                    table: section.stream,
-                    records: self.tally.records.total(),
-                    guarded: (self.producers.get(&Producer::ALL)).map_or(0, |it| it.numbers.next),
-                    time_micros,
-                };
-                let verdict = claims.judge(guard, moment);
+                let verdict = claims.judge(guard, self.moment(section.stream, keys.entry.stamp));
                 verdicts.extend(verdict.map(|it| ((keys.section, index), it)));
                 enters &= verdicts.values().next_back() == Some(&Verdict::Unchanged);
             }
@@ -220,7 +271,11 @@ impl StreamSeen {
                 }
             });
             if admitted > 0 {
-                claims.notice(&mut keys, first_row..first_row + run.rows as usize);
+                claims.notice(
+                    &mut keys,
+                    first_row..first_row + run.rows as usize,
+                    usize::MAX,
+                );
             }
             seen.duplicates += rows - admitted;
             self.tally.records.add(admitted, time_micros);

@@ -18,6 +18,7 @@
 mod altering;
 mod bad_links;
 mod clients;
+mod commits;
 mod elastic;
 mod failover;
 mod first_plan;

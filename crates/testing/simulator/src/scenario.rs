@@ -73,6 +73,8 @@ pub enum Scenario {
     CalmTables,
     /// The same under any fault.
     Tables,
+    /// Any fault, while transactions write to several tables and are given up. Each must be whole or absent.
+    Commits,
     /// Dashboards poll on every gateway, and their reads are kept, dropped and kept again, while plans
     /// change and nothing fails. No read may fail either.
     CalmPolling,
@@ -274,6 +276,10 @@ impl Run {
             Scenario::Isolation => isolation::play(clients, &nemesis, duration, random).await?,
             Scenario::WrongClocks => {
                 wrong_clocks::play(clients, &nemesis, duration, random).await?
+            }
+            Scenario::Commits => {
+                crate::commits::start(clients, duration, random);
+                nemesis.run(Fault::ALL).await
             }
             Scenario::Frozen | Scenario::FrozenRanges => unreachable!("it plays another"),
             Scenario::Mixed => mixed::play(clients, &nemesis, &self.setup, random).await,
@@ -539,6 +545,13 @@ fn draw_inputs(scenario: Scenario, setup: &mut Setup, random: &Random) {
         scenario,
         Scenario::Chains | Scenario::Polling | Scenario::Handover
     );
+    if scenario == Scenario::Commits && random.chance(0.6) {
+        return draw_inputs(
+            random.pick(&[Scenario::Expiry, Scenario::Tables]),
+            setup,
+            random,
+        );
+    }
     if scenario == Scenario::Expiry || (may_expire && random.chance(0.3)) {
         setup.ranges = true;
         setup.inputs = [Input::Stream(random.chance(0.7).then(|| random.millis(1..3000))); 3];

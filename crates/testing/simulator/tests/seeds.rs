@@ -74,6 +74,17 @@ fn sinks_deliver_every_version_whatever_fails() {
 }
 
 #[test]
+fn commits_are_whole_and_harm_no_later_one_under_any_fault() {
+    let events = [
+        "commits acknowledged",
+        "commits refused",
+        "commits left in doubt",
+        "commits seen whole",
+    ];
+    assert_covers(&run(Scenario::Commits, 0..40), &events);
+}
+
+#[test]
 fn views_sinks_and_reads_of_streams_are_exact_while_columns_come_and_go() {
     let events = [
         "streams altered",

@@ -29,6 +29,10 @@ pub(super) struct Definition {
     /// The names of the streams, tables and views that it drops, alters or replaces, be they the
     /// transaction's own. A table that gains or loses a column is replaced.
     pub ended: BTreeSet<String>,
+    /// Whether it makes or resumes a materialized view, which may take long and then fail.
+    pub builds: bool,
+    /// Whether it takes effect only once such a view has been built.
+    pub replaces: bool,
     /// About the memory of this one and all those before it.
     pub total_bytes: usize,
 }
@@ -133,6 +137,11 @@ impl Changes {
         held.definitions.push(Arc::new(Definition {
             targets: targets_in(&tried.base, &defined),
             ended: names_ended(&before, &tried.catalog, &defined),
+            builds: [&defined.view, &defined.resumed, &defined.existing_view]
+                .into_iter()
+                .flatten()
+                .any(|it| it.table().is_none()),
+            replaces: defined.replacement.is_some(),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
         }));

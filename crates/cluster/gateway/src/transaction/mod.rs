@@ -5,14 +5,17 @@
 //! what others do meanwhile may make the commit fail, as `conflicts.rs` and `turns.rs` decide.
 //!
 //! `draft.rs` gives the catalog as the transaction sees it, and `own_rows.rs` the rows that it has
-//! written to a table. `writer.rs` adds records, `written.rs` keeps them, and `commit.rs` saves all.
+//! written to a table. `writer.rs` adds records, `written.rs` keeps them, and `commit.rs` saves all,
+//! with `staging.rs` and `joint.rs` for what must take effect together.
 //! `unfinished.rs` follows the records of a commit that has ended without knowing their fate.
 
 mod commit;
 mod conflicts;
 mod draft;
+mod joint;
 mod order;
 mod own_rows;
+mod staging;
 mod turns;
 mod unfinished;
 mod writer;

@@ -1,7 +1,12 @@
-//! Orders a commit's steps so that, wherever it stops, no row that it was moving is lost.
+//! Divides a commit into *groups* of steps, each of which takes effect wholly or not at all.
 //!
-//! A statement that reads one relation and writes another has made a *copy*. The invariant is that the
-//! step which saves a copy comes before every step that may overwrite, delete or drop its original.
+//! Most commits are one group. But a materialized view takes time to build and may then fail, so what
+//! follows its definition waits for it. Such a commit is ordered so that, wherever it stops, no row is lost:
+//!
+//! - A statement that reads one relation and writes another has made a *copy*. The step which saves a copy
+//!   comes before every step that may overwrite, delete or drop its original.
+//! - A table that is dropped and made again gets its new rows in the group that drops it.
+//!
 //! Subject to that, the steps keep the transaction's order. If no order would do, none is taken.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,6 +21,12 @@ use super::written::{Place, Written};
 pub(super) enum Step {
     Define(Arc<Definition>),
     Save(Box<Written>),
+}
+
+impl Step {
+    fn waits(&self) -> bool {
+        matches!(self, Self::Define(it) if it.builds || it.replaces)
+    }
 }
 
 /// Steps, known by their places, and which must come before which.
@@ -56,13 +67,56 @@ fn place_of_definition(index: usize) -> Place {
     }
 }
 
-pub(super) async fn in_order(
+pub(super) async fn in_groups(
+    definitions: Vec<Arc<Definition>>,
+    written: Vec<Written>,
+) -> Result<Vec<Vec<Step>>, SqlError> {
+    let steps = in_order(definitions, written).await?;
+    let mut must_join = vec![false; steps.len()];
+    for (at, step) in steps.iter().enumerate() {
+        let Step::Save(written) = step else { continue };
+        let name = &written.stream.name;
+        let ends_stored = |step: &Step| matches!(step, Step::Define(it) if !it.replaces && !it.targets.is_empty() && it.ended.contains(name));
+        let is_rebuilt = written.is_new && written.has_records();
+        let Some(first) = is_rebuilt
+            .then(|| steps[..at].iter().rposition(ends_stored))
+            .flatten()
+        else {
+            continue;
+        };
+        if (steps[first..at].iter()).any(|it| matches!(it, Step::Define(it) if it.replaces)) {
+            let why = format!(
+                "replacing a view or changing a table's columns between the end of \"{name}\" and its \
+                 new rows is not supported, since a failure would leave it empty: fill it first"
+            );
+            return Err(unsaved(SqlError::new("0A000", why)));
+        }
+        must_join[first + 1..=at].fill(true);
+    }
+    let (mut groups, mut is_open) = (Vec::<Vec<Step>>::new(), false);
+    for (step, must_join) in steps.into_iter().zip(must_join) {
+        let joins = must_join || (is_open && !step.waits());
+        is_open = !step.waits() && (is_open || !joins);
+        match groups.last_mut().filter(|_| joins) {
+            Some(group) => group.push(step),
+            None => groups.push(vec![step]),
+        }
+    }
+    Ok(groups)
+}
+
+async fn in_order(
     definitions: Vec<Arc<Definition>>,
     mut written: Vec<Written>,
 ) -> Result<Vec<Step>, SqlError> {
-    written.retain(Written::must_be_saved);
-    bypass_emptied(&mut written).await?;
-    let precedence = precedence(&definitions, &written);
+    let precedence = if definitions.iter().any(|it| it.builds || it.replaces) {
+        written.retain(Written::must_be_saved);
+        bypass_emptied(&mut written).await?;
+        precedence(&definitions, &written)
+    } else {
+        written.retain(Written::has_records);
+        Precedence::default()
+    };
     let saves = (written.into_iter()).map(|it| (it.extent.place, Step::Save(Box::new(it))));
     let places = (0..).map(place_of_definition);
     let defines = places.zip(definitions.into_iter().map(Step::Define));
@@ -76,8 +130,8 @@ pub(super) async fn in_order(
         return Ok(ordered);
     }
     let why = format!(
-        "moving rows in a circle among {} is not supported in one transaction, since each is saved \
-         by itself and a failure in between could lose them: COMMIT after each move",
+        "moving rows in a circle among {} is not supported in a transaction that also builds a view, \
+         since a failure could lose them: COMMIT before or after that",
         stuck.join(", ")
     );
     Err(unsaved(SqlError::new("0A000", why)))

@@ -19,9 +19,9 @@ use super::unsaved;
 use crate::{Client, Snapshot, unavailable};
 
 /// A commit fails once it has contended for its rows for this long.
-const MAX_CONTENDING: Duration = Duration::from_secs(60);
+pub(super) const MAX_CONTENDING: Duration = Duration::from_secs(60);
 /// The least pause before a claim that is behind another is logged again.
-const PAUSE: Duration = Duration::from_millis(10);
+pub(super) const PAUSE: Duration = Duration::from_millis(10);
 
 /// The claims of one transaction, by table. Dropping it releases them.
 #[derive(Default)]

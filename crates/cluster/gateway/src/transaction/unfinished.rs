@@ -14,11 +14,11 @@ use skewproof_control::{ControlState, timing};
 use skewproof_input::{Ending, Receipt, Records, Refusal};
 use skewproof_log::{Log, Partition};
 use skewproof_net::lock;
-use skewproof_query::{Defined, SqlError};
-use tokio::sync::watch;
+use skewproof_query::{Defined, SqlError, Stream};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Changes, Targets};
+use super::{Changes, Targets, unsaved};
 use crate::ingest::Deletions;
 use crate::{Client, OUTCOME_UNKNOWN, Submission, halted, unavailable};
 
@@ -78,7 +78,7 @@ impl Unfinished {
 
 /// A commit's place among this gateway's commits for one stream. It lasts until its records are appended.
 pub(super) struct InLine {
-    pub ahead: Option<Unfinished>,
+    ahead: Option<Unfinished>,
     _is_appended: watch::Sender<()>,
 }
 
@@ -138,7 +138,33 @@ impl Drop for Defining<'_> {
     }
 }
 
+/// Takes the first answer of a task that may go on after giving it.
+pub(super) struct Answering<T>(Option<oneshot::Sender<Result<T, SqlError>>>);
+
+impl<T> Answering<T> {
+    pub fn send(&mut self, answer: Result<T, SqlError>) {
+        // The statement may have been given up.
+        let _ = self.0.take().map(|it| it.send(answer));
+    }
+}
+
 impl Changes {
+    /// Runs a task that decides a commit, whatever becomes of the caller. The session waits until it has ended.
+    pub(super) async fn decide_and_follow<T, F: Future<Output = ()> + Send + 'static>(
+        &self,
+        task: impl FnOnce(Answering<T>) -> F,
+    ) -> Result<T, SqlError> {
+        let ((has_ended, end), (sender, answer)) = (watch::channel(()), oneshot::channel());
+        self.0.abandoned.add(Write { stream: None, end });
+        let task = Box::pin(task(Answering(Some(sender))));
+        tokio::spawn(async move {
+            task.await;
+            drop(has_ended);
+        });
+        let stopped = |_| SqlError::new(OUTCOME_UNKNOWN, "the gateway is stopping");
+        answer.await.map_err(stopped)?
+    }
+
     /// Runs a definition. If its outcome is left unknown, a task follows it to its end.
     pub(super) async fn define_and_follow(
         &self,
@@ -201,6 +227,21 @@ impl Client {
             ahead,
             _is_appended: is_appended,
         }
+    }
+
+    /// Lines up, unless it has a `place`, and waits for the commits that must reach `stream` first.
+    pub(super) async fn wait_in_line(
+        &self,
+        place: Option<InLine>,
+        stream: &Stream,
+    ) -> Result<InLine, SqlError> {
+        let mut place = place.unwrap_or_else(|| self.line_up(stream.id));
+        let is_ordered = stream.table.as_ref().is_some_and(|it| it.is_ordered());
+        let ahead = place.ahead.take().filter(|_| is_ordered);
+        for earlier in ahead.into_iter().chain(self.unfinished_in(stream.id)) {
+            earlier.until_ended(self).await.map_err(unsaved)?;
+        }
+        Ok(place)
     }
 
     /// The abandoned commits that any write to `stream` must wait for.

@@ -10,7 +10,9 @@ use arrow::compute::{concat_batches, filter_record_batch};
 use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_feed::Feed;
-use skewproof_input::{Claims, Discards, Producer, RequestId, Seen, Stamp, Unfinished, Verdict};
+use skewproof_input::{
+    Claims, Discards, Guard, Producer, Records, RequestId, Seen, Stamp, Unfinished, Verdict,
+};
 use skewproof_load::files;
 use skewproof_load::prefix::{Prefix, qualified};
 use skewproof_load::produce::Sending;
@@ -194,7 +196,7 @@ struct Filter {
     unfinished: Unfinished,
     /// The next number of each producer whose records are numbered by their order in the log.
     unnumbered: BTreeMap<String, u64>,
-    /// The engine's own filter. It is asked only which guarded commits enter.
+    /// The engine's own filter. It is asked only which guarded commits and staged records enter.
     judge: (Seen, Claims),
 }
 
@@ -222,8 +224,19 @@ impl Filter {
         let id = Stamp::of(entry)?.id;
         let is_repeat = !self.entries.insert(id);
         let ((seen, claims), mut discards) = (&mut self.judge, Discards::default());
-        discards.note(&seen.admit_under(entry.clone(), claims)?);
+        let fresh = seen.admit_under(entry.clone(), claims)?;
+        discards.note(&fresh);
         let (mut requests, mut verdict) = (skewproof_input::unpack(entry)?, None);
+        if let Some(Producer::Guarded(Guard::Stage(_))) = requests.first().map(|it| &it.producer) {
+            requests.clear();
+        }
+        if let Some(producer) = fresh.staged_by() {
+            let take = |stream, batch| {
+                let blank = Records::none(stream, producer.clone());
+                requests.push(Records { batch, ..blank });
+            };
+            fresh.decode(|_, _| true, take)?;
+        }
         requests.retain(|it| it.stream == self.id);
         for (index, records) in (0..).zip(requests) {
             let request = RequestId {

@@ -209,7 +209,11 @@ impl Oracle {
                 producers.iter().collect()
             }
         };
-        let differs = |at: &usize| rows.get(*at) != expected.get(*at).copied();
+        let is_scripted = |row: &&Row| {
+            !matches!(subject, Subject::Producers) || !crate::commits::is_of_a_writer(row)
+        };
+        let rows = Vec::from_iter(rows.iter().filter(is_scripted));
+        let differs = |at: &usize| rows.get(*at) != expected.get(*at);
         match (0..rows.len().max(expected.len())).find(differs) {
             None => Ok(()),
             Some(at) => Err(format!("has {:?} for {:?}", rows.get(at), expected.get(at))),
