@@ -1,6 +1,7 @@
 """Statements and portals that wait on many connections do not fill a gateway's memory, and still run."""
 
 import contextlib
+from pathlib import Path
 
 import pytest
 from psycopg import pq
@@ -35,3 +36,10 @@ def test_a_statement_whose_tree_is_not_kept_runs_with_each_set_of_parameters(tmp
             assert connection.execute(f"SELECT %s + 1, upper(%s) {padding}", [number, "a"], prepare=True).fetchall() == [(number + 1, "A")]
         assert connection.pgconn.prepare(b"", f"SELECT $1 + 1 {padding}".encode()).status == pq.ExecStatus.COMMAND_OK
         assert connection.pgconn.describe_prepared(b"").param_type(0) == connection.adapters.types["int4"].oid
+
+
+def test_a_session_may_name_many_long_statements(tmp_path: Path) -> None:
+    with Cluster(tmp_path, workers=1) as cluster, cluster.connect() as connection:
+        for number in range(12):
+            sql = f"SELECT {number} /* {'x' * (1 << 19)} */"
+            assert connection.execute(sql, prepare=True).fetchall() == [(number,)]

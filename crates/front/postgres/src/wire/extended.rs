@@ -33,10 +33,6 @@ use crate::{ResultSet, tree_size};
 const LARGE_STATEMENT_BYTES: usize = 1 << 20;
 const STATEMENT_LIMIT: usize = 10_000;
 const PORTAL_LIMIT: usize = 100;
-/// The most SQL in a connection's named statements, and again in its named portals. A syntax tree
-/// can take two hundred times as much as its text. The last one admitted may pass the limit, since
-/// some drivers name every statement, however long.
-const KEPT_SQL_BYTES: usize = 2 << 20;
 /// About the memory of a statement or a portal, besides its text.
 const ENTRY_BYTES: usize = 256;
 
@@ -72,7 +68,6 @@ struct Portal {
     /// From [`CursorList::next_number`].
     number: u64,
     /// The length of the statement, of the portal's name and of its parameters.
-    sql_bytes: usize,
     /// The memory that its command takes while it runs.
     tree_bytes: usize,
     memory: Claim,
@@ -172,7 +167,6 @@ impl Named {
         }
         let portal = Portal {
             number,
-            sql_bytes: name.len(),
             tree_bytes: 0,
             memory,
             statement_memory: None,
@@ -186,9 +180,7 @@ impl Named {
             listed: Some(listed),
             is_held: false,
         };
-        admit(&mut self.portals, name, portal, PORTAL_LIMIT, |kept| {
-            kept.sql_bytes
-        })
+        admit(&mut self.portals, name, portal, PORTAL_LIMIT)
     }
 
     pub fn close_cursor(&mut self, name: &str) -> Result<(), SqlError> {
@@ -294,13 +286,11 @@ fn admit<T>(
     name: String,
     value: T,
     limit: usize,
-    sql_bytes: fn(&T) -> usize,
 ) -> Result<(), SqlError> {
     if !name.is_empty() && named.contains_key(&name) {
         return Err(SqlError::new("42P05", format!("\"{name}\" already exists")));
     }
-    let kept_bytes = || named.values().map(sql_bytes).sum::<usize>();
-    if !name.is_empty() && (named.len() >= limit || kept_bytes() > KEPT_SQL_BYTES) {
+    if !name.is_empty() && named.len() >= limit {
         return Err(SqlError::new(
             "54000",
             "too many prepared statements or portals",
@@ -349,13 +339,7 @@ impl Connection {
             is_spent: false,
             expected: ExpectedColumns::default(),
         };
-        admit(
-            &mut self.named.statements,
-            name,
-            prepared,
-            STATEMENT_LIMIT,
-            |kept| kept.sql_bytes,
-        )?;
+        admit(&mut self.named.statements, name, prepared, STATEMENT_LIMIT)?;
         self.socket.send(ParseComplete::new());
         Ok(())
     }
@@ -397,7 +381,6 @@ impl Connection {
         prepared.is_spent = given == 0 && prepared.sql_bytes > LARGE_STATEMENT_BYTES;
         let portal = Portal {
             number: self.session.settings.cursors.next_number(),
-            sql_bytes: prepared.sql_bytes + own_bytes,
             statement_memory: Some(prepared.memory.clone()),
             tree_bytes: self.release_tree_bytes(),
             memory: self.room_to_keep(kept_bytes).await?,
@@ -407,13 +390,7 @@ impl Connection {
             listed: None,
             is_held: false,
         };
-        admit(
-            &mut self.named.portals,
-            bind.portal,
-            portal,
-            PORTAL_LIMIT,
-            |kept| kept.sql_bytes,
-        )?;
+        admit(&mut self.named.portals, bind.portal, portal, PORTAL_LIMIT)?;
         self.socket.send(BindComplete::new());
         Ok(())
     }
