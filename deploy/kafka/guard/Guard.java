@@ -53,6 +53,8 @@ import org.slf4j.LoggerFactory;
  * GET  /reaches/ID                   whether that node's broker answers a request from here
  * GET  /complaint/ID                 {@link Complaints#sinceLatestMs} against that broker, if its own is in service
  * GET  /fsyncs                       {@link SlowDisk.Times}, if its broker is in service
+ * GET  /process                      a number that changes at each start, once its broker has started
+ * GET  /round-trips/ID               a {@link RoundTrips.Summary} of that node, if its own broker is in service
  * POST /recover/ID                   go on without that node; answers what is still awaited, or ""
  * </pre>
  */
@@ -71,6 +73,8 @@ public final class Guard {
     private final Orders orders;
     private final Reach reach;
     private final SlowDisk slowDisk;
+    private final Map<Integer, RoundTrips> roundTrips = new ConcurrentHashMap<>();
+    private final long process = System.nanoTime();
     private final Scrubber scrubber;
     private final EpochStarts epochStarts;
     private final Commits commits;
@@ -159,6 +163,9 @@ public final class Guard {
         startDaemon(complaints::watch, "skewproof-complaints");
         startDaemon(slowDisk::measure, "skewproof-fsync-trials");
         startDaemon(slowDisk::watch, "skewproof-slow-disk");
+        others.forEach(id -> roundTrips.put(id, new RoundTrips(id, peers)));
+        roundTrips.forEach((id, trips) -> startDaemon(trips::measure, "skewproof-round-trips-" + id));
+        startDaemon(new SlowNode(self, others, peers, node)::watch, "skewproof-slow-node");
         if (voters.contains(self)) {
             startDaemon(new Patience(others.stream().filter(voters::contains).toList(), peers, slowDisk)::watch, "skewproof-patience");
         }
@@ -284,6 +291,15 @@ public final class Guard {
                     return;
                 }
                 answer = slowDisk.times();
+            } else if (request.equals("GET /process") && stage == Report.Stage.SERVING) {
+                answer = process;
+            } else if (request.matches("GET /round-trips/\\d{1,9}")) {
+                RoundTrips trips = roundTrips.get(Integer.valueOf(path[2]));
+                if (trips == null || !node.awaited().isEmpty()) {
+                    exchange.sendResponseHeaders(503, -1);
+                    return;
+                }
+                answer = trips.summary();
             } else if (request.matches("POST /recover/\\d{1,9}")) {
                 if (!orders.isGiven(Integer.parseInt(path[2]))) {
                     exchange.sendResponseHeaders(403, -1);

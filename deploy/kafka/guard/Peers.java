@@ -67,6 +67,16 @@ final class Peers {
         return get(id, "/fsyncs", SlowDisk.Times.class, REPORT_TIMEOUT_MS);
     }
 
+    /** A number that tells a node's process from its earlier ones, if its broker has started. */
+    Optional<Long> process(int id) {
+        return get(id, "/process", Long.class, REPORT_TIMEOUT_MS);
+    }
+
+    /** How node {@code id} finds node {@code other}, if it says. One whose broker is not in service does not. */
+    Optional<RoundTrips.Summary> roundTrips(int id, int other) {
+        return get(id, "/round-trips/" + other, RoundTrips.Summary.class, REPORT_TIMEOUT_MS);
+    }
+
     /** The offset at which each of a serving node's copies ends. There are none if it does not say. */
     Map<String, Long> ends(int id) {
         try {
