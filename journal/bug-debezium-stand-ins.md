@@ -16,7 +16,7 @@
 | A large unchanged domain over `INT[]`, or `VARBIT` | NULL | Every null that would replace an array or long bits is doubted. A schema does not show a domain. |
 | A column is renamed | NULL at each update | An event that lacks a field for a value in its row is rejected. |
 | A key changes in a row with a large text | No row | [Both halves](../crates/front/connectors/src/changes/key_updates.rs) are rejected, by their common LSN. A fetch waits up to 500 ms for the second. |
-| `SET id = id + 1` under a deferrable key | One row of ten | A row that leaves a key spares one that has other values, or that has arrived there on top of an older row in the same transaction and fetch. |
+| `SET id = id + 1` under a deferrable key | One row of ten | A row that leaves a key spares one that has other values, or that [shares the key](#rows-that-share-a-key) with it. |
 | `fields = 'changed = __source_ts_ms'` beside `epoch` | January 1970 | The unit goes by the field's name. |
 
 The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand_ins.py) and [the unit tests](../crates/front/connectors/src/changes/tests/stand_ins.rs). Their events are written by hand, after the real ones.
@@ -31,16 +31,35 @@ The tests are [`test_debezium_stand_ins.py`](../tests/topics/test_debezium_stand
 - Sparing a row that has arrived on top of any other in the same transaction and fetch. That saves a newcomer which equals its neighbour. But an independent tester (a model) found that it keeps a deleted row under an ordinary key, when Debezium repeats a transaction and an insertion finds its own row. Only [a record of where each row came from](origins-of-rows.md) tells the two apart.
 - Sparing every row that arrived earlier in the transaction. That leaves a row behind when two keys are swapped through a third, which is far more common.
 
-## What is left
+## Rows that share a key
 
-Only an update of a key is compared with its row. So under a deferrable key, inserting a row and then deleting the one that had its key still deletes both.
+At first only an update of a key was compared with its row, and rows that looked alike were told apart only within one fetch. So inserting a row and then deleting the one that had its key deleted both, with no word.
 Comparing every deletion would read a row for each, and keep a deleted row whenever one of its updates had been rejected.
-Rows that differ only in their keys, in `JSONB` or in a NULL are told apart only within one fetch.
+
+Now [a key's origin counts](../crates/front/connectors/src/origins/sharing.rs) the rows that arrive on top of its row in one transaction, and so many deletions in that transaction are rejected. It keeps the last LSN too, so that a repeat is not counted twice.
+The source's time alone was tried first. It took a second row for a repeat whenever one transaction had made both, and forgot a spared deletion when Debezium repeated it.
+A test in `origins/tests.rs` repeats nine stories from every point, with and without restarts, and reads each again.
+
+Two cases cannot be mended:
+
+- **The newcomer leaves first.** The topic then says: insert A, insert B, delete B. So does that of a source which was truncated between the insertions, and has no row where this one has A. The deletion is rejected, and its reject asks for the row to be compared.
+- **The topic is compacted.** The older row's tombstone is the key's last message, so Kafka drops the newcomer. What is left is what any deleted row leaves. A table that has seen the key shared keeps its row, and its reject says that the topic will lose it.
+
+A table with a version column of its source's own keeps no origin for its rows, and a flattened row does not say when it was committed. There only an update of a key is compared with its row.
+
+## A second snapshot
+
+An independent tester (a model) killed Connect and gateways under real Debezium. One table of four, the one with a deferrable key, ended with 7 wrong rows. The key was blamed first, and then compaction, since a run without it was right.
+It was neither. In a rerun with 8, every wrong row was an extra one, and for the four that were traced, the topic itself ended with a put. The run that was right shows three snapshots: Connect saves offsets once a minute, had saved none when it was killed, and began anew.
+It then skips all that it had not yet sent. On a busy host it was behind, and that table's statements came last before each kill.
+
+Deleting the rows that a new snapshot lacks was not chosen. A snapshot under `snapshot.select.statement.overrides`, or a blocking one with a condition, has the same events, and its source still has the other rows.
+So the rejects report a snapshot's row that follows an earlier state of its key, or other changes in its partition.
 
 ## What cannot be fixed
 
 In each case two sources give the same bytes in the topic, and a table sees nothing else. Refusing them would refuse every source of that kind. [The manual](../docs/change-capture.md#what-a-topic-does-not-say) has the settings that make them differ.
 
-- **`TRUNCATE`.** By default Debezium writes nothing for it, so a source that is truncated equals one that is idle. A later insertion of a key that has a row is no proof, since Debezium repeats events after each restart, and it is not reported.
+- **`TRUNCATE`.** By default Debezium writes nothing for it, so a source that is truncated equals one that is idle. So `CREATE TABLE` warns of it, and the rejects report the only trace that it can leave: an insertion of a key that has a row, and is later than that row, so that it is no repeat. A row in the rejects of every such table was not chosen, since empty rejects are what users check.
 - **NaN and the infinities** of a `NUMERIC` are null, as NULL is. The first such null is applied, and the rejects say what it may be.
 - **A time's unit changes, without schemas.** Naming the column vouches for its type, and no event says when that stops being true. Flattened rows have no mark of their source, so one unit for all still serves them.

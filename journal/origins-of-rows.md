@@ -44,7 +44,7 @@ An independent tester (a model) tried it before it landed, and found four faults
 | One message without a key let a second reading revive the rows before it, in a table with a version column. | Each such message has a record of its own. At first there was only an offset for each partition. |
 | The deletion of a row that left a deferrable key was compacted away, and its tombstone then deleted the newcomer. | The origin records that its row was spared. |
 
-The same tester found a fault that only origins could mend. When Debezium repeated an update of a key, its insertion found its own row, which was taken for a second row under a deferrable key. The key's next deletion was then rejected. Now a row counts as a second one only if its origin is older.
+The same tester found a fault that only origins could mend. When Debezium repeated an update of a key, its insertion found its own row, which was taken for a second row under a deferrable key. The key's next deletion was then rejected. Now [the origin counts such rows](bug-debezium-stand-ins.md#rows-that-share-a-key), and knows a repeat.
 
 ## What it cannot know
 
@@ -71,7 +71,7 @@ A backlog of 500,000 new keys was copied into a table of three columns, on two w
 | Four partitions | 8.7 s | 13.9 s |
 | State | 79 MB | 203 MB |
 
-An origin takes 250 bytes, since each of its 13 numbers is an aggregate of its own. Packing them into one value, and making no lookups in a topic of one partition, have not been tried.
+An origin took 250 bytes, since each of its 13 numbers is an aggregate of its own. It has since gained two more, and was not measured again. Packing them into one value, and making no lookups in a topic of one partition, have not been tried.
 A table takes no new change while it reads its topic again, which `ADD COLUMN` now causes too.
 
 The change deleted 1,500 lines of source and added as many, so it is no smaller. Gone are the scan, the outlines of rows, the guess at the partitioner, the window of recent keys and the limit on open transactions.

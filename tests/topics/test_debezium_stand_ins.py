@@ -1,6 +1,7 @@
 """Events that say less than their source did. See journal/bug-debezium-stand-ins.md."""
 
 import json
+import uuid
 from typing import Any
 
 import pytest
@@ -26,7 +27,7 @@ class Followed:
         self.rounds += 1
         producer = self.topic.new_producer({"linger.ms": 60_000})
         for op, row, lsn in [*events, ("c", {"id": LAST * self.rounds, "v": "0"}, 0)]:
-            is_deletion = op == "leaves"
+            is_deletion = op in ("leaves", "d")
             value = {
                 "op": {"leaves": "d", "arrives": "c"}.get(op, op),
                 "before" if is_deletion else "after": row,
@@ -59,7 +60,37 @@ def test_a_row_that_leaves_its_key_in_a_later_fetch_spares_the_newcomer(cluster:
     table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1), *moves(1, 2, "a", 2))
     assert table.after(*moves(2, 3, "b", 3)) == [(2, "a"), (3, "b")]
-    table.await_rejects("deferrable")
+    table.await_rejects("seems to be another")
+
+
+@pytest.mark.parametrize("value", ["a", "b"])
+def test_the_deletion_of_a_row_spares_another_that_has_taken_its_deferrable_key(
+    cluster: Cluster, kafka: Kafka, value: str
+) -> None:
+    table, old = Followed(cluster, kafka, "TEXT"), {"id": 1, "v": "a"}
+    table.after(("r", old, 1))
+    assert table.after(("c", {"id": 1, "v": value}, 2), ("d", old, 3)) == [(1, value)]
+    table.await_rejects("seems to be another")
+
+
+def test_a_key_that_is_inserted_again_after_a_truncation_is_reported(cluster: Cluster, kafka: Kafka) -> None:
+    table = Followed(cluster, kafka, "TEXT")
+    table.after(("c", {"id": 1, "v": "a"}, 1))
+    assert table.after(("c", {"id": 1, "v": "b"}, 2)) == [(1, "b")]
+    table.await_rejects("truncated")
+    assert table.after(("d", {"id": 1, "v": "b"}, 3)) == []
+
+
+@pytest.mark.parametrize(("options", "is_warned"), [("", True), (", format = 'plain'", False)])
+def test_whoever_makes_a_table_is_told_that_debezium_sends_no_truncation(
+    cluster: Cluster, kafka: Kafka, options: str, is_warned: bool
+) -> None:
+    topic, notices = Followed(cluster, kafka, "TEXT").topic.name, list[str]()
+    source = f"kafka_topic = '{topic}', kafka_brokers = '{kafka.bootstrap}'{options}"
+    with cluster.connect() as connection:
+        connection.add_notice_handler(lambda it: notices.append(it.message_primary))
+        connection.execute(f"CREATE TABLE t_{uuid.uuid4().hex} (id INT PRIMARY KEY) WITH ({source})")
+    assert ["skipped.operations" in it for it in notices] == [True] * is_warned
 
 
 def test_keys_that_are_swapped_through_a_third_leave_nothing_behind(cluster: Cluster, kafka: Kafka) -> None:

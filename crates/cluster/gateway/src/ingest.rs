@@ -137,10 +137,6 @@ impl Client {
         let stream = first.stream;
         let known = (state.catalog.streams()).find(|known| known.id == stream);
         let known = known.ok_or_else(dropped)?;
-        if let Some(table) = state.catalog.table_of_origins(known) {
-            let why = format!("only the copier of \"{}\" writes its origins", table.name);
-            return Err(Refusal::Overloaded(why));
-        }
         // A copier's origins come after its table's records.
         let origins = state.catalog.origins_of(known);
         let fits = |it: &Records| {
@@ -152,7 +148,7 @@ impl Client {
             return Err(Refusal::Unknown(why));
         }
         let in_turn = in_turn && known.table.as_ref().is_some_and(|it| it.is_ordered());
-        crate::sinks::outbox::check_writer(&state, known, &first.producer)?;
+        check_writer(&state, known, &first.producer)?;
         let partitions = match state.input_partitions() {
             Some(count) => count,
             None => self.input_partitions().await?,
@@ -341,4 +337,17 @@ impl Client {
             sleep(timing::READ_RETRY_PAUSE).await;
         }
     }
+}
+
+/// Refuses records for a stream that only the cluster writes. A copier's origins follow other records.
+pub(crate) fn check_writer(
+    state: &ControlState,
+    stream: &Stream,
+    producer: &Producer,
+) -> Result<(), Refusal> {
+    if let Some(table) = state.catalog.table_of_origins(stream) {
+        let why = format!("only the copier of \"{}\" writes its origins", table.name);
+        return Err(Refusal::Overloaded(why));
+    }
+    crate::sinks::outbox::check_writer(state, stream, producer)
 }

@@ -11,7 +11,6 @@ use anyhow::Result;
 use skewproof_http::decode_objects;
 use skewproof_query::{Row, Stream, Value};
 
-use crate::changes::ANOTHER_ROW;
 use crate::message::Message;
 use crate::rows::Rows;
 
@@ -80,21 +79,8 @@ impl<'a> Checks<'a> {
         let version = stream.table.as_ref().and_then(|it| it.version);
         let version = version.and_then(|at| self.columns.binary_search(&at).ok());
         let (has_lsn, count) = (stream.lsn_version().is_some(), self.changes.len());
-        // The keys that two of the source's rows have, each with the transaction in which that is so.
-        let mut doubled = BTreeSet::new();
         self.changes.retain_mut(|change| {
             let row = rows.get(&change.key);
-            let transaction = (change.message.doubts.moved.as_ref()).and_then(|it| it.transaction);
-            // With an LSN, a row may be a remembered deletion.
-            if let Some(transaction) = transaction.filter(|_| row.is_some() && !has_lsn) {
-                let place = (change.key.clone(), transaction);
-                if !change.is_deletion {
-                    doubled.insert(place);
-                } else if doubled.remove(&place) {
-                    change.message.reject(ANOTHER_ROW.into());
-                    return false;
-                }
-            }
             // Only a deletion is sure to win at its row's own version.
             let loses = row.zip(version).is_some_and(|(row, at)| {
                 row[at] > change.values[at] || (row[at] == change.values[at] && !change.is_deletion)

@@ -14,7 +14,7 @@ use crate::changes::{Change, Changes, Deletion};
 use crate::feed::Fetched;
 use crate::lsn::LsnOrder;
 use crate::message::Message;
-use crate::origins::{Arrival, Effect, KeyHash, Origin};
+use crate::origins::{Arrival, Effect, KeyHash, Origin, Sharing};
 use crate::precedence::Times;
 use crate::readings::{CopiedSpans, copied_spans, has_met};
 
@@ -90,7 +90,8 @@ impl Sequence {
         let (stream, values) = (self.changes.stream(), &change.values);
         let mut it = self.arrival(place, fetched, self.changes.key_of(values));
         (it.origin.times.source, it.origin.lsn) = (change.source_time, change.lsn);
-        it.is_insertion = change.is_insertion;
+        (it.is_insertion, it.step) = (change.is_insertion, change.step);
+        it.is_of_snapshot = change.is_of_snapshot;
         if self.changes.is_deletion(change) {
             (it.origin.effect, it.slots_needed) = (Effect::Deletion, 0);
         } else if it.is_old {
@@ -125,10 +126,13 @@ impl Sequence {
                 round_millis: fetched.round_millis,
                 reading: self.changes.topic().rereads,
                 slots,
+                sharing: Sharing::default(),
             },
             is_old: has_met(&self.earlier, fetched.partition, fetched.fingerprint),
             is_dated_by_broker: fetched.is_dated_by_broker,
             is_insertion: false,
+            is_of_snapshot: false,
+            step: None,
             slots_needed: slots,
             absent: Vec::new(),
             reused_slot: None,

@@ -160,7 +160,7 @@ impl Part {
         let state = client.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
         let partitions = client.input_partitions().await?;
-        crate::sinks::outbox::check_writer(&state, stream, &producer)?;
+        crate::ingest::check_writer(&state, stream, &producer)?;
         if let Some(why) =
             client.refusal(&state, stream, self.batches.iter(), Deletions::OfRowsRead)
         {

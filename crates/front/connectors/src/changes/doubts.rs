@@ -6,10 +6,9 @@
 
 use skewproof_query::{Row, Stream, Type, Value};
 
-use super::key_updates::Move;
-
-pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here is another, so it stays; that is \
-    right if it has just taken a deferrable key, and otherwise delete it";
+pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here seems to be another, so it \
+    stays; that is right if it has just taken a deferrable key, and otherwise compare it with its source; \
+    in a compacted topic, update it at the source, or the topic will lose it";
 
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
 /// an hstore (as a map, and as a string of JSON), bytes in base 64, an array of those, and an array of
@@ -38,8 +37,8 @@ pub struct Doubts {
     pub identity: Option<Identity>,
     /// The columns that it has no field for, if it has been applied before or is Debezium's.
     pub absent: Vec<usize>,
-    /// Present if it is half of an update of a key.
-    pub moved: Option<Move>,
+    /// Some values of the row that leaves, if it is the first half of an update of a key in PostgreSQL.
+    pub old_row: Vec<(usize, Value)>,
     /// What nothing can settle. It is applied, and the rejects say this once.
     pub suspicion: Option<&'static str>,
 }
@@ -60,18 +59,14 @@ impl Doubts {
             || !self.nulls.is_empty()
             || self.identity.is_some()
             || !self.absent.is_empty()
-            || self.moved.is_some()
+            || !self.old_row.is_empty()
     }
 
     /// The columns that [`Self::confirmed_by`] needs.
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         let source_key = self.identity.iter().flat_map(|it| &it.source_key);
-        let compared = source_key.chain(self.old_row()).map(|it| it.0);
+        let compared = source_key.chain(&self.old_row).map(|it| it.0);
         (self.nulls.iter().chain(&self.absent).copied()).chain(compared)
-    }
-
-    fn old_row(&self) -> impl Iterator<Item = &(usize, Value)> {
-        self.moved.iter().flat_map(|it| &it.old_row)
     }
 
     /// Why the change must be rejected, if it would replace `row`, which has the sorted `columns`.
@@ -98,7 +93,8 @@ impl Doubts {
         }
         // A NULL here may be in a column that was added later.
         if self
-            .old_row()
+            .old_row
+            .iter()
             .any(|(at, it)| has_value(at) && held(at) != Some(it))
         {
             return Some(ANOTHER_ROW.into());

@@ -7,6 +7,7 @@ use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
 
 use super::paths::{self, by_columns};
 use super::values::Writer;
+use crate::origins::Step;
 use crate::precedence::SourceTime;
 
 /// What Debezium's flattening can add to a row. Both are always strings.
@@ -178,6 +179,29 @@ impl<'a> Event<'a> {
         (millis > 0).then_some(SourceTime {
             millis,
             is_snapshot,
+        })
+    }
+
+    /// An incremental snapshot does not count, since changes are sent all through it.
+    pub fn is_of_snapshot(&self) -> bool {
+        self.op == Op::Read
+            && self
+                .source_field("snapshot")
+                .is_some_and(|it| it != "\"incremental\"")
+    }
+
+    pub fn step(&self) -> Option<Step> {
+        #[derive(serde::Deserialize)]
+        struct Source<'a> {
+            connector: &'a str,
+            ts_ms: u64,
+            lsn: u64,
+        }
+        let source = serde_json::from_str::<Source>(self.source?.get()).ok()?;
+        (source.connector == "postgresql" && self.op != Op::Read).then_some(Step {
+            millis: source.ts_ms,
+            lsn: source.lsn,
+            adds_row: self.op == Op::Insert,
         })
     }
 

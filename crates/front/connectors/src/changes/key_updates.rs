@@ -19,14 +19,6 @@ pub struct Half {
     pub is_deletion: bool,
 }
 
-/// A row that arrives at a key, or leaves it.
-#[derive(Debug, PartialEq)]
-pub struct Move {
-    pub transaction: Option<u64>,
-    /// Some values of a row that leaves, by column, unless Debezium may have made them up.
-    pub old_row: Vec<(usize, Value)>,
-}
-
 impl Half {
     pub fn of(raw: Raw) -> Option<Self> {
         let value = raw.value.filter(|_| raw.updates_key)?;
@@ -40,18 +32,8 @@ impl Half {
 }
 
 impl Changes {
-    /// The move that a half makes, if its source can have deferrable keys.
-    pub(super) fn move_of(&self, event: &Event, fields: &Fields) -> Option<Move> {
-        event.is_of_postgresql().then(|| Move {
-            transaction: event.source_field("txId").and_then(|it| it.parse().ok()),
-            old_row: match event.op {
-                envelopes::Op::Delete => self.old_row(event, fields),
-                _ => Vec::new(),
-            },
-        })
-    }
-
-    fn old_row(&self, deletion: &Event, fields: &Fields) -> Vec<(usize, Value)> {
+    /// Some values of the row that a deletion removes, by column, unless Debezium may have made them up.
+    pub(super) fn old_row(&self, deletion: &Event, fields: &Fields) -> Vec<(usize, Value)> {
         let (table, reader) = (self.table(), self.reader(deletion.writer));
         let (mut is_whole, mut values) = (self.topic().spelling.has_whole_rows, Vec::new());
         for (name, json) in &deletion.row {

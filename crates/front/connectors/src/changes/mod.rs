@@ -70,6 +70,9 @@ pub struct Change<'a> {
     pub source_time: Option<crate::precedence::SourceTime>,
     /// Whether the source says that the key had no row before.
     pub is_insertion: bool,
+    /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
+    pub is_of_snapshot: bool,
+    pub step: Option<crate::origins::Step>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -153,6 +156,8 @@ impl Changes {
         Ok(Some(Change {
             source_time: event.source_time(),
             is_insertion: event.op == Op::Insert && !updates_key,
+            is_of_snapshot: event.is_of_snapshot(),
+            step: event.step(),
             ..self
                 .read(&event, schema, raw.key, updates_key)
                 .map_err(with_its_effect)?
@@ -222,8 +227,8 @@ impl Changes {
                 doubts.identity = self.wider_identity(key);
             }
         }
-        if updates_key {
-            doubts.moved = self.move_of(event, &fields);
+        if updates_key && is_deletion && event.is_of_postgresql() {
+            doubts.old_row = self.old_row(event, &fields);
         }
         if !is_deletion {
             doubts.absent = self.absent_columns(event, &values);
@@ -347,6 +352,8 @@ impl Changes {
             lsn: lsn.map(crate::lsn::parse).transpose()?.flatten(),
             source_time: None,
             is_insertion: false,
+            is_of_snapshot: false,
+            step: None,
             values,
             doubts,
         })

@@ -25,6 +25,9 @@ const HAD_NO_KEY: &str = "this change is not applied, nor are later ones whose k
 const INSERTED_TWICE: &str = "the source has inserted a key that has a row here, as it may again; unless \
     that row's deletion was rejected, the source was truncated, or two rows had a deferrable key, so \
     compare the table with its source";
+const NEW_SNAPSHOT: &str = "Debezium has taken another snapshot; if it had lost its place, as when Connect \
+    is killed before it has saved an offset, it never sends the deletions that it missed, so compare the \
+    table with its source, or make it again from a snapshot in a new topic";
 const REUSED_NAME: &str = "this change is not applied again, since one of its fields may be that of an \
     earlier column of the same name; write it again, or make the table again";
 
@@ -51,6 +54,8 @@ pub struct Ledger {
     recalled: HashMap<KeyHash, Origin>,
     /// The notices that the rejects have had, by partition.
     voiced: BTreeSet<(i32, &'static str)>,
+    /// The partitions in which it has met a change that was no snapshot's row.
+    streaming: BTreeSet<i32>,
     /// The last revision, if those are times.
     last_revision: i64,
 }
@@ -74,6 +79,7 @@ impl Ledger {
             known: HashMap::new(),
             recalled: HashMap::new(),
             voiced: BTreeSet::new(),
+            streaming: BTreeSet::new(),
             last_revision: 0,
         }
     }
@@ -112,9 +118,9 @@ impl Ledger {
             return;
         };
         self.past.note_recalled(&it);
-        let old = self.recalled.entry(key).or_insert(it);
-        if old.is_in_partition_of(&it) || it.follows(old) {
-            *old = it.after(Some(old));
+        let old = self.recalled.get(&key);
+        if old.is_none_or(|old| old.is_in_partition_of(&it) || it.follows(old)) {
+            self.recalled.insert(key, copied.applied_to(old));
         }
     }
 
@@ -128,31 +134,39 @@ impl Ledger {
             };
             message.is_listed = !new.is_old || self.reading == self.redeclared;
             if let Some(key) = new.hash() {
-                let is_deletion = new.origin.effect == Effect::Deletion;
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
                 let old = old.or_else(recalled);
                 let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
+                let is_of_new_snapshot = self.is_of_new_snapshot(&new, old.as_ref());
+                let notice = notice.or(is_of_new_snapshot.then_some(NEW_SNAPSHOT));
                 let is_unsaid = |it: &_| self.voiced.insert((new.origin.partition, *it));
                 let notice = notice.filter(|_| !message.is_bad()).filter(is_unsaid);
                 message.notice = notice.or(message.notice);
                 self.carry_out(verdict, message, &mut new);
-                // A row that is no older than this update of a key is its own, from before Debezium restarted.
-                let made = |it: &Origin| it.times.source.filter(|it| !it.is_snapshot);
-                if let Some((old, new)) = old.as_ref().and_then(made).zip(made(&new.origin))
-                    && let Some(moved) = &mut message.doubts.moved
-                    && !is_deletion
-                    && old.millis >= new.millis
-                {
-                    moved.transaction = None;
+                if let Some(old) = old.filter(|it| new.is_spared && it.has_row()) {
+                    expected.insert(key, new.spared(&old));
                 }
                 if !(message.is_bad() || message.is_passed_over || self.has_own_version) {
                     message.has_moved = old.is_some_and(|it| !it.is_in_partition_of(&new.origin));
-                    expected.insert(key, new.origin.after(old.as_ref()));
+                    expected.insert(key, new.applied_to(old.as_ref()));
                 }
             }
             message.arrival = Some(new);
         }
+    }
+
+    /// Whether a snapshot's row comes after an earlier state of its key, or after changes in its partition.
+    fn is_of_new_snapshot(&mut self, new: &Arrival, old: Option<&Origin>) -> bool {
+        let Some(made) = new.origin.times.source.filter(|_| !new.is_old) else {
+            return false;
+        };
+        if !made.is_snapshot {
+            self.streaming.insert(new.origin.partition);
+        }
+        let is_earlier = |it: &Origin| it.times.source.is_some_and(|it| it.millis < made.millis);
+        new.is_of_snapshot
+            && (self.streaming.contains(&new.origin.partition) || old.is_some_and(is_earlier))
     }
 
     fn carry_out(&self, verdict: Verdict, message: &mut Message, new: &mut Arrival) {
@@ -170,7 +184,10 @@ impl Ledger {
             }
             Verdict::PassOver => message.is_passed_over = true,
             Verdict::Reject(_) if message.is_bad() => {}
-            Verdict::Reject(why) => message.reject(why),
+            Verdict::Reject(why) => {
+                new.is_spared = why == ANOTHER_ROW;
+                message.reject(why);
+            }
         }
     }
 
@@ -193,7 +210,9 @@ impl Ledger {
             Verdict::Apply | Verdict::Repeat if new.reused_slot.is_some_and(predates) => {
                 (Verdict::PassOver, Some(REUSED_NAME))
             }
-            Verdict::Apply if is_spared => (Verdict::Reject(ANOTHER_ROW.into()), None),
+            Verdict::Apply if is_spared || old.is_some_and(|it| new.leaves_a_row(it)) => {
+                (Verdict::Reject(ANOTHER_ROW.into()), None)
+            }
             Verdict::Apply if old.is_some_and(|it| is_inserted_twice(new, it)) => {
                 (verdict, Some(INSERTED_TWICE))
             }
@@ -302,15 +321,12 @@ impl Ledger {
             (it.effect, it.revision) = (effect, self.last_revision);
             return Some(it.to_row(key));
         }
-        it = it.after(old.as_ref());
+        it = new.applied_to(old.as_ref());
         match (is_applied, old) {
             // The rest of this reading may take longer than a deletion is remembered.
             (true, _) if is_deletion && new.is_old => it.effect = Effect::KeptDeletion,
             (true, _) => {}
-            (false, Some(old)) if new.is_spared && old.effect == Effect::Put => {
-                it = old;
-                (it.effect, it.revision) = (Effect::SparedPut, old.revision + 1);
-            }
+            (false, Some(old)) if new.is_spared && old.has_row() => it = new.spared(&old),
             (false, _) if is_deletion => return None,
             (false, None) => it.effect = Effect::Rejected,
             (false, Some(old)) if old.effect == Effect::Deletion => {
@@ -348,9 +364,5 @@ fn is_inserted_twice(new: &Arrival, old: &Origin) -> bool {
     let is_later = made(&new.origin)
         .zip(old.times.source)
         .is_some_and(|(new, old)| new > old.millis);
-    new.is_insertion
-        && !new.is_old
-        && is_later
-        && old.effect == Effect::Put
-        && old.topic == new.origin.topic
+    new.is_insertion && !new.is_old && is_later && old.has_row() && old.topic == new.origin.topic
 }

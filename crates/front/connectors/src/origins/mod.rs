@@ -13,6 +13,7 @@
 
 mod ledger;
 mod past;
+mod sharing;
 #[cfg(test)]
 mod tests;
 
@@ -22,6 +23,7 @@ use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Value};
 
 pub use self::ledger::Ledger;
+pub use self::sharing::{Sharing, Step};
 use crate::precedence::{SourceTime, Times};
 
 /// Stands for a key, whatever its size. Stored data depends on how it is made.
@@ -89,6 +91,7 @@ pub struct Origin {
     /// The reading that applied it, and how many slots the table had then.
     pub reading: u16,
     pub slots: usize,
+    pub sharing: Sharing,
 }
 
 /// A message, as the [`Ledger`] needs to know it.
@@ -102,6 +105,9 @@ pub struct Arrival {
     pub is_dated_by_broker: bool,
     /// See [`crate::changes::Change::is_insertion`].
     pub is_insertion: bool,
+    /// See [`crate::changes::Change::is_of_snapshot`].
+    pub is_of_snapshot: bool,
+    pub step: Option<Step>,
     /// How many slots the table needs to take all its values.
     pub slots_needed: usize,
     /// If it is old, the columns that it has no field for.
@@ -116,11 +122,39 @@ impl Arrival {
     fn hash(&self) -> Option<KeyHash> {
         self.key.as_ref().map(|it| it.0)
     }
+
+    /// Its key's origin once it has been applied.
+    fn applied_to(&self, old: Option<&Origin>) -> Origin {
+        let known = old.filter(|it| it.topic == self.origin.topic && it.effect != Effect::Rejected);
+        let sharing = (self.step).map(|it| it.sharing_after(self.origin.effect, known));
+        Origin {
+            sharing: sharing.unwrap_or_default(),
+            ..self.origin.after(old)
+        }
+    }
+
+    /// Whether it is the deletion of one of several rows that have its key.
+    fn leaves_a_row(&self, old: &Origin) -> bool {
+        self.origin.effect == Effect::Deletion && self.step.is_some_and(|it| it.leaves_a_row(old))
+    }
+
+    /// Its key's origin once it has been taken for the deletion of another row.
+    fn spared(&self, old: &Origin) -> Origin {
+        Origin {
+            revision: old.revision + 1,
+            effect: Effect::SparedPut,
+            sharing: match self.leaves_a_row(old) {
+                true => self.applied_to(Some(old)).sharing,
+                false => old.sharing,
+            },
+            ..*old
+        }
+    }
 }
 
 impl Origin {
     /// How many of a record's columns come between the key and `_deleted`.
-    pub const WIDTH: usize = 13;
+    pub const WIDTH: usize = 15;
 
     /// A record of the origins.
     fn to_row(self, key: KeyHash) -> Row {
@@ -141,6 +175,8 @@ impl Origin {
             int(self.round_millis),
             int(self.reading.into()),
             int(self.slots as u64),
+            self.sharing.lsn.map_or(Value::Null, int),
+            self.sharing.others.map_or(Value::Null, int),
             Value::Boolean(self.effect == Effect::Deletion),
         ]
     }
@@ -179,7 +215,15 @@ impl Origin {
             round_millis: int(10)?,
             reading: int(11)?.try_into().ok()?,
             slots: int(12)? as usize,
+            sharing: Sharing {
+                lsn: int(13),
+                others: int(14),
+            },
         })
+    }
+
+    fn has_row(&self) -> bool {
+        matches!(self.effect, Effect::Put | Effect::SparedPut)
     }
 
     /// Stands in for the key of a message that has none.

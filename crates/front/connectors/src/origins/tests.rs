@@ -471,19 +471,6 @@ fn a_late_change_loses_to_one_that_an_earlier_release_copied() {
 }
 
 #[test]
-fn a_repeated_update_of_a_key_is_not_taken_for_a_second_row() {
-    let mut world = World::new("");
-    let source = r#""source": {"connector": "postgresql", "txId": 2, "ts_ms": 5}"#;
-    for (op, part) in [("c", "after"), ("c", "after"), ("d", "before")] {
-        let row = r#"{"id": 9, "v": 1, "at": null}"#;
-        let event = format!(r#"{{"op": "{op}", "{part}": {row}, {source}}}"#);
-        world.write(0, Some("9"), Some(&event));
-    }
-    world.copy();
-    assert_eq!(world.values(), []);
-}
-
-#[test]
 fn a_key_has_the_hash_that_is_stored() {
     let key = vec![Value::Int(7), Value::from("a")];
     assert_eq!(
@@ -492,4 +479,88 @@ fn a_key_has_the_hash_that_is_stored() {
     );
     let zero = |it| KeyHash::of(&vec![Value::Double(it)]);
     assert_eq!(zero(0.0), zero(-0.0));
+}
+
+/// One key's events, each with its transaction, op and `v`, and the value that the source is left with.
+type Story = (&'static [(u64, &'static str, i64)], Option<i64>);
+const STORIES: [Story; 9] = [
+    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1)], Some(2)),
+    (&[(1, "r", 1), (2, "c", 1), (2, "d", 1)], Some(1)),
+    (&[(3, "r", 1), (2, "c", 2), (2, "d", 1)], Some(2)),
+    (&[(1, "c", 1), (1, "c", 2), (1, "d", 1)], Some(2)),
+    (
+        &[
+            (1, "c", 1),
+            (2, "c", 1),
+            (2, "c", 1),
+            (2, "d", 1),
+            (2, "d", 1),
+        ],
+        Some(1),
+    ),
+    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1), (2, "d", 2)], None),
+    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1), (3, "d", 2)], None),
+    (&[(1, "c", 1), (1, "d", 1), (1, "c", 2), (1, "d", 2)], None),
+    // The source was truncated after the first.
+    (&[(1, "c", 1), (2, "c", 2), (3, "d", 2)], None),
+];
+
+#[test]
+fn a_deferrable_key_keeps_its_last_row_wherever_debezium_repeats_and_the_copier_restarts() {
+    for (events, left) in STORIES {
+        let first = usize::from(events[0].1 == "r");
+        let repeats =
+            (first..=events.len()).flat_map(|to| (first..=to).map(move |from| (from, to)));
+        for ((from, to), restarts) in repeats.flat_map(|it| [(it, false), (it, true)]) {
+            let mut world = World::new("");
+            for lsn in (0..to).chain(from..events.len()) {
+                let (made, op, v) = events[lsn];
+                let part = if op == "d" { "before" } else { "after" };
+                let row = format!(r#"{{"id": 1, "v": {v}, "at": null}}"#);
+                let source =
+                    format!(r#"{{"connector": "postgresql", "ts_ms": {made}, "lsn": {lsn}}}"#);
+                let event = format!(r#"{{"op": "{op}", "{part}": {row}, "source": {source}}}"#);
+                world.write(0, Some("1"), Some(&event));
+                if op == "d" {
+                    world.write(0, Some("1"), None);
+                }
+                if restarts {
+                    world.copy();
+                    world.ledger = None;
+                }
+            }
+            for unit in ["ms", "us"] {
+                world.copy();
+                let expected = Vec::from_iter(left.map(|v| (1, v)));
+                assert_eq!(
+                    world.values(),
+                    expected,
+                    "{events:?}, {from}..{to}, {restarts}, {unit}"
+                );
+                world.alter(&format!("epoch = '{unit}'"));
+            }
+        }
+    }
+}
+
+#[test]
+fn a_second_snapshot_is_reported_unless_it_is_incremental() {
+    for (first, id, kind, restarts, notices) in [
+        ("r", 1, "true", true, 1),
+        ("c", 2, "last", false, 1),
+        ("r", 2, "last", false, 0),
+        ("c", 1, "incremental", false, 0),
+    ] {
+        let mut world = World::new("");
+        for (made, op, id) in [(1, first, 1), (2, "r", id)] {
+            let source = format!(r#"{{"ts_ms": {made}, "snapshot": "{kind}"}}"#);
+            let row = format!(r#"{{"id": {id}, "v": 1, "at": null}}"#);
+            let event = format!(r#"{{"op": "{op}", "after": {row}, "source": {source}}}"#);
+            world.write(0, None, Some(&event));
+            world.copy();
+            world.ledger.take_if(|_| restarts);
+        }
+        let is_notice = |it: &&String| it.contains("another snapshot");
+        assert_eq!(world.rejects.iter().filter(is_notice).count(), notices);
+    }
 }

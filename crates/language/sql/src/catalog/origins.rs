@@ -8,7 +8,8 @@ use crate::{Catalog, ORIGINS_SUFFIX, SqlError, Stream, quote_identifier};
 /// The `connectors` crate's `origins/mod.rs` says what they hold.
 const COLUMNS: &str = "key_hash TEXT PRIMARY KEY, revision BIGINT, effect BIGINT, topic BIGINT, \
     kafka_partition BIGINT, place BIGINT, reached BIGINT, millis BIGINT, source_millis BIGINT, \
-    snapshot_millis BIGINT, lsn BIGINT, round_millis BIGINT, reading BIGINT, slots BIGINT";
+    snapshot_millis BIGINT, lsn BIGINT, round_millis BIGINT, reading BIGINT, slots BIGINT, \
+    last_lsn BIGINT, other_rows BIGINT";
 
 /// The statement that creates the origins of `table`, unless they exist.
 pub fn origins_definition(table: &Stream) -> Result<String, SqlError> {
