@@ -120,10 +120,7 @@ impl Owners {
             ));
         }
         if let Some(sink) = &defined.sink
-            && !author
-                .sink_to
-                .iter()
-                .any(|it| sink.destination.is_allowed_by(it))
+            && !sink.destination.is_allowed_by(&author.sink_to)
         {
             return Err(denied(
                 "no administrator has allowed this user's sinks that address",

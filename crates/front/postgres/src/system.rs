@@ -350,7 +350,7 @@ fn sink(sink: &skewproof_query::Sink, progress: Option<&skewproof_gateway::SinkP
     vec![
         text(&sink.name),
         text(&sink.view),
-        text(sink.destination.public()),
+        text(&sink.destination.public()),
         text(match error {
             _ if sink.is_paused => "paused",
             None => "unknown",

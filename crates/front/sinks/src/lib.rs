@@ -1,13 +1,15 @@
-//! Hands sinks' changes to webhooks and Kafka topics, as JSON. The gateway's `sinks` module decides what to send.
+//! Hands sinks' changes to webhooks and Kafka topics, and their alerts to Alertmanager, as JSON.
+//! The gateway's `sinks` module decides what to send.
 
+mod alertmanager;
 mod kafka;
 mod webhook;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use anyhow::{Context, Result};
-use skewproof_gateway::{Receivers, SinkChange, Undelivered};
+use anyhow::{Context, Result, anyhow};
+use skewproof_gateway::{Alert, Receivers, SinkChange, Undelivered};
 use skewproof_log::Brokers;
 use skewproof_net::lock;
 use skewproof_query::{Column, Destination, Row, Sink, Topic};
@@ -65,6 +67,7 @@ impl Receivers for Outlets {
                 let body = format!("{{{sender},\"changes\":[{changes}]}}");
                 self.webhooks.post(url, &sink.headers, body).await
             }
+            Destination::Alertmanager(_) => Err(anyhow!("Alertmanager takes no changes").into()),
             Destination::Topic(_) if changes.is_empty() => Ok(()),
             Destination::Topic(topic) => {
                 let kafka = self.kafka(topic)?;
@@ -81,6 +84,13 @@ impl Receivers for Outlets {
                 kafka.produce(&topic.name, partition, &messages).await
             }
         }
+    }
+
+    async fn page(&self, sink: &Sink, url: &str, alerts: &[Alert]) -> Result<(), Undelivered> {
+        (self
+            .webhooks
+            .post(url, &sink.headers, alertmanager::body(alerts)))
+        .await
     }
 
     async fn partition(&self, sink: &Sink) -> Result<Option<i32>> {

@@ -38,7 +38,8 @@ pub use aggregation::{Aggregation, GroupedCall};
 pub use altered::{Marks, Past};
 pub use captured::SOURCE_PREFIX;
 pub use catalog::{
-    Catalog, CatalogChange, Defined, Destination, OUTBOX, PlainView, Replacement, Sink,
+    Alerting, Catalog, CatalogChange, Defined, Destination, OUTBOX, PlainView, Replacement, Sink,
+    label_name,
 };
 pub use column_test::{Accepted, ColumnTest};
 use effort::position_or_push;

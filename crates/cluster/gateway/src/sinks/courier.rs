@@ -52,7 +52,7 @@ impl From<anyhow::Error> for Undelivered {
 }
 
 impl Undelivered {
-    fn why(&self) -> String {
+    pub(super) fn why(&self) -> String {
         let (Self::TooLarge(why)
         | Self::Invalid(why)
         | Self::Choked(why)

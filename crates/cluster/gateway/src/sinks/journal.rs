@@ -16,6 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_control::{ClusterId, Version};
 
+use super::alerts::{self, Alerts, Moment, Saved};
 use super::aside::{Aside, Refused};
 use super::feed::{Step, Steps};
 use super::rows::{CHANGE_BYTES, Rows};
@@ -30,7 +31,8 @@ const SUMMARY_AFTER_BYTES: usize = 32 << 10;
 pub struct SinkChange {
     /// One more than that of the change before.
     pub sequence: u64,
-    /// When it was numbered, in milliseconds since 1970. It is never less than that of the change before.
+    /// When it was numbered, in milliseconds since 1970, or its version's time if the sink pages. It is never
+    /// less than that of the change before.
     #[serde(default)]
     pub time_ms: i64,
     /// The version that it is part of. For a gap, the first that is left out.
@@ -69,6 +71,8 @@ enum Content {
         rows: Vec<(Arc<str>, i64)>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         aside: Vec<Refused>,
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        alerts: Vec<Saved>,
     },
     /// A gap takes the place of an undelivered change.
     SetAside {
@@ -88,6 +92,8 @@ pub struct Journal {
     pub version: Version,
     rows: Rows,
     pub aside: Aside,
+    /// Present if the sink pages.
+    pub alerts: Option<Alerts>,
     pub next_sequence: u64,
     time_ms: i64,
     /// How many gaps it has ever had.
@@ -103,6 +109,7 @@ pub struct Journal {
     summary: u64,
     /// The same for one that is not whole yet, with its content.
     partial: (u64, Rows, Aside),
+    partial_alerts: Vec<Saved>,
     bytes_since_summary: usize,
 }
 
@@ -169,6 +176,12 @@ impl Journal {
                     }
                     (self.version, self.next_sequence) = (change.version, change.sequence + 1);
                     self.time_ms = change.time_ms;
+                    let (now, row) = (self.moment(), change.row.as_ref());
+                    if let Some((alerts, row)) = self.alerts.as_mut().zip(row)
+                        && change.late.is_none()
+                    {
+                        alerts.add(row, change.diff, now);
+                    }
                     self.bytes_since_summary += change.bytes();
                     if change.sequence >= self.delivered {
                         self.backlog_bytes += change.bytes();
@@ -206,21 +219,41 @@ impl Journal {
                 gaps,
                 rows,
                 aside,
+                alerts,
             } => {
                 if is_first {
+                    self.partial_alerts.clear();
                     self.partial = (number, Rows::default(), Aside::default());
                 }
                 (rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
                 (aside.into_iter()).for_each(|it| self.partial.2.insert(it, self.delivered));
+                self.partial_alerts.extend(alerts);
                 if is_last {
                     (self.summary, self.rows, self.aside) = std::mem::take(&mut self.partial);
                     (self.version, self.next_sequence, self.gaps) = (version, next_sequence, gaps);
                     (self.time_ms, self.bytes_since_summary) = (time_ms, 0);
+                    self.restore_alerts();
                 }
             }
         }
         if cluster != self.cluster {
             (self.rows, self.aside) = Default::default();
+            self.restore_alerts();
+        }
+    }
+
+    /// The version and the time of its last change.
+    pub fn moment(&self) -> Moment {
+        Moment {
+            version: self.version,
+            ms: self.time_ms,
+        }
+    }
+
+    fn restore_alerts(&mut self) {
+        let (saved, now) = (std::mem::take(&mut self.partial_alerts), self.moment());
+        if let Some(alerts) = &mut self.alerts {
+            alerts.restore(saved, &self.rows, now);
         }
     }
 
@@ -232,7 +265,11 @@ impl Journal {
     }
 
     pub fn bytes(&self) -> usize {
-        self.backlog_bytes + self.rows.bytes() + self.aside.bytes()
+        self.backlog_bytes + self.summary_bytes()
+    }
+
+    fn summary_bytes(&self) -> usize {
+        self.rows.bytes() + self.aside.bytes() + self.alerts.as_ref().map_or(0, Alerts::bytes)
     }
 
     pub fn is_full(&self, max_backlog: usize) -> bool {
@@ -244,7 +281,13 @@ impl Journal {
     }
 
     /// The records that save `steps`, after a summary if one is due. It is `None` if the view would grow past `max_bytes`.
-    pub fn records_for(&self, steps: &Steps, max_bytes: usize, now_ms: i64) -> Option<Vec<Record>> {
+    pub fn records_for(
+        &self,
+        steps: &Steps,
+        max_bytes: usize,
+        time_of: impl Fn(Version) -> i64,
+    ) -> Option<Vec<Record>> {
+        let mut time_ms = self.time_ms;
         let (mut changes, mut view_bytes) = (Vec::new(), self.rows.bytes());
         for (version, step) in steps {
             let mut rows: Vec<_> = match &**step {
@@ -255,11 +298,12 @@ impl Journal {
                 Step::Changes(some) => some.iter().map(|(row, n)| (Some(row), n)).collect(),
                 Step::Gap | Step::Failure(_) | Step::Omission(_) => vec![(None, 0)],
             };
+            time_ms = time_ms.max(time_of(*version));
             rows.sort_by_key(|(_, diff)| *diff > 0);
             for (row, diff) in rows {
                 let change = SinkChange {
                     sequence: self.next_sequence + changes.len() as u64,
-                    time_ms: now_ms.max(self.time_ms),
+                    time_ms,
                     version: *version,
                     diff,
                     row: row.cloned(),
@@ -314,17 +358,25 @@ impl Journal {
     }
 
     fn due_summary(&self) -> Vec<Content> {
-        let size = self.rows.bytes() + self.aside.bytes();
-        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * size) {
+        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * self.summary_bytes()) {
             return Vec::new();
         }
         let rows = self.rows.iter().map(|(row, copies)| (row.clone(), copies));
         let rows = batches(rows, |(row, _)| row.len() + CHANGE_BYTES).into_iter();
         let aside = batches(self.aside.iter().cloned(), Refused::bytes).into_iter();
-        let aside = aside.filter(|it| !it.is_empty()).map(|it| (Vec::new(), it));
-        let parts = Vec::from_iter(rows.map(|it| (it, Vec::new())).chain(aside));
+        let aside = aside
+            .filter(|it| !it.is_empty())
+            .map(|it| (vec![], it, vec![]));
+        let alerts = batches(self.alerts.iter().flat_map(Alerts::saved), alerts::bytes_of);
+        let alerts =
+            (alerts.into_iter().filter(|it| !it.is_empty())).map(|it| (vec![], vec![], it));
+        let parts = Vec::from_iter(
+            rows.map(|it| (it, vec![], vec![]))
+                .chain(aside)
+                .chain(alerts),
+        );
         let count = parts.len();
-        let part = |(at, (rows, aside))| Content::Summary {
+        let part = |(at, (rows, aside, alerts))| Content::Summary {
             is_first: at == 0,
             is_last: at + 1 == count,
             version: self.version,
@@ -333,6 +385,7 @@ impl Journal {
             gaps: self.gaps,
             rows,
             aside,
+            alerts,
         };
         parts.into_iter().enumerate().map(part).collect()
     }

@@ -9,6 +9,8 @@
 //! | `runner` | numbers them, saves them in the sink's `journal`, and delivers only what that has |
 //! | `courier` | decides what to send after each of the receiver's answers |
 //! | `aside` | keeps the changes that the receiver has refused, to offer them again |
+//! | `alerts` | works out from the journal which alerts are firing, if the sink pages |
+//! | `pager` | keeps Alertmanager told of those, in place of the `courier` |
 //! | `budget` | shares out the gateway's memory |
 //! | `outbox` | the table that holds the journals |
 //!
@@ -22,6 +24,7 @@
 //! A gateway begins where the journal ends, or after the version up to which the control state says that it
 //! is complete. From there every version is read, or retraced, or announced to the receiver as a *gap*.
 
+mod alerts;
 mod aside;
 mod budget;
 mod courier;
@@ -29,6 +32,7 @@ mod feed;
 mod journal;
 mod live;
 pub(crate) mod outbox;
+mod pager;
 mod retrace;
 mod round;
 mod rows;
@@ -51,6 +55,7 @@ use tokio::time::{Instant, sleep, timeout};
 pub use self::courier::Undelivered;
 pub use self::journal::SinkChange;
 pub use self::outbox::SinkProgress;
+pub use self::pager::Alert;
 use self::runner::Runner;
 use crate::{Client, Submission};
 
@@ -70,6 +75,11 @@ pub trait Receivers: Send + Sync + 'static {
     /// Returns once the receiver of a sink, which it knows by the given id, has confirmed `changes`, of which
     /// there may be none. However it ends, the receiver must get no change without those before it.
     async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<(), Undelivered>;
+
+    /// Returns once the Alertmanager at `url` has taken some of a sink's alerts.
+    async fn page(&self, _: &Sink, _url: &str, _: &[Alert]) -> Result<(), Undelivered> {
+        Err(anyhow::anyhow!("this gateway cannot page").into())
+    }
 
     /// The partition that a sink should have, if it has a topic. That is its present one, if that exists.
     async fn partition(&self, _: &Sink) -> anyhow::Result<Option<i32>> {

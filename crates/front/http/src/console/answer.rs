@@ -28,7 +28,11 @@ fn chunks(answer: Answer, most_rows: usize) -> impl Iterator<Item = String> {
     // Each row has a piece for each of its values, and one that ends it.
     let (rows, places) = (answer.rows().len().min(most_rows), names.len() + 1);
     let middle = (0..rows * places).map(move |at| piece(&answer, at / places, at % places));
-    let mut pieces = std::iter::once(head).chain(middle).chain([tail]);
+    in_chunks(std::iter::once(head).chain(middle).chain([tail]))
+}
+
+/// Joins small pieces of text, as they are asked for.
+pub fn in_chunks(mut pieces: impl Iterator<Item = String>) -> impl Iterator<Item = String> {
     std::iter::from_fn(move || {
         let mut chunk = pieces.next()?;
         while chunk.len() < CHUNK_BYTES

@@ -297,7 +297,7 @@ fn families<'a, T: 'a>(
     text
 }
 
-fn labels(pairs: &[(&str, &str)]) -> String {
+pub fn labels(pairs: &[(&str, &str)]) -> String {
     let label = |(name, value): &(&str, &str)| {
         let value = value
             .replace('\\', r"\\")

@@ -10,6 +10,7 @@ mod errors;
 mod metrics;
 mod observer;
 mod report;
+mod scrape;
 
 use std::sync::Arc;
 
@@ -96,12 +97,14 @@ pub fn page<S: Clone + Send + Sync + 'static>(siblings: &[Origin]) -> Router<S> 
 /// What the console and Prometheus read.
 pub fn api<S: Clone + Send + Sync + 'static>(client: Client, bodies: Bodies) -> Router<S> {
     let queries = Arc::new(Queries::new(client.clone()));
+    let scrape = get(scrape::get).with_state((client.clone(), queries.clone()));
     Router::new()
         .route("/v1/status", get(status))
         .route("/v1/views/{id}", get(definition).with_state(client.clone()))
-        .route("/metrics", get(scrape))
+        .route("/metrics", get(cluster_metrics))
         .route("/v1/sql", post(query).with_state((queries, bodies)))
         .route_layer(middleware::from_fn(refuse_parameters))
+        .route("/metrics/{view}", scrape)
         .with_state(Arc::new(Observer::new(client)))
 }
 
@@ -130,7 +133,7 @@ async fn definition(State(client): State<Client>, Path(id): Path<u64>) -> Respon
     }
 }
 
-async fn scrape(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
+async fn cluster_metrics(State(observer): State<Arc<Observer>>) -> impl IntoResponse {
     let (seen, sinks) = tokio::join!(observer.observe(), observer.client.sinks());
     let text = metrics::render(&seen, &sinks);
     ([(header::CONTENT_TYPE, metrics::MEDIA_TYPE)], text)

@@ -1,5 +1,6 @@
 //! The streams and views that exist.
 
+mod alerting;
 mod change;
 mod families;
 mod plain;
@@ -13,6 +14,7 @@ use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use skewproof_hash::Seed;
 
+pub use self::alerting::{Alerting, label_name};
 pub use self::change::CatalogChange;
 pub use self::plain::PlainView;
 pub use self::replace::Replacement;

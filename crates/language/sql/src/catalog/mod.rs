@@ -3,6 +3,7 @@
 mod alter;
 mod columns;
 mod declare;
+mod destination;
 mod meaning;
 mod names;
 mod origins;

@@ -3,30 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use sqlparser::ast::SqlOption;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 
+use super::destination::{Headers, check_labels, destination};
 use super::{Catalog, Define, Kind, Steps, wrong_kind};
 use crate::tokens::{Unparsed, is_word, parse_word};
-use crate::topic::{TopicOptions, take_string};
 use crate::{Defined, Destination, OUTBOX, Sink, SqlError, syntax};
 
 /// The gateway's `outbox.rs` says what they hold.
 const OUTBOX_COLUMNS: &str = "sink BIGINT, number BIGINT, body TEXT, reached BIGINT, backlog BIGINT, \
     gateway TEXT, error TEXT, gaps BIGINT, PRIMARY KEY (sink, number)";
-
-/// These say where a request goes and how it is framed, so they are not for a user to choose.
-const OWN_HEADERS: [&str; 7] = [
-    "Host",
-    "Connection",
-    "Content-Encoding",
-    "Content-Length",
-    "Content-Type",
-    "Transfer-Encoding",
-    "Upgrade",
-];
-const MAX_HEADER_BYTES: usize = 16 << 10;
 
 pub(crate) enum SinkStatement {
     /// The sink has no id yet.
@@ -50,8 +37,6 @@ pub(crate) enum Alteration {
     Resume,
     SendTo(Destination, Headers),
 }
-
-type Headers = Vec<(String, String)>;
 
 impl SinkStatement {
     pub fn is_next(parser: &Parser) -> bool {
@@ -159,6 +144,11 @@ impl SinkStatement {
                 (defined.tag, defined.dropped) = ("DROP SINK".into(), doomed.into_iter().collect());
             }
         }
+        if let Some(sink) = &defined.sink
+            && let Some(view) = catalog.view(&sink.view)
+        {
+            check_labels(&sink.destination, &view.columns)?;
+        }
         Ok(defined)
     }
 }
@@ -182,65 +172,6 @@ fn alter(shared: &mut Arc<Sink>, alteration: Alteration) -> Option<Arc<Sink>> {
         }
     }
     None
-}
-
-/// Reads lines of `Name: value`. No error quotes a line, since it may be a secret.
-fn headers(text: &str) -> Result<Headers, SqlError> {
-    let header = |line: &str| {
-        let is_plain = |it: char| it.is_ascii_alphanumeric() || "-_".contains(it);
-        let is_valid = |(name, value): &(&str, &str)| {
-            !name.is_empty()
-                && name.chars().all(is_plain)
-                && value.chars().all(|it| it.is_ascii_graphic() || it == ' ')
-        };
-        let why = match line.split_once(':').filter(is_valid) {
-            None => "headers must be lines of the form 'Name: value', in ASCII".into(),
-            Some(_) if text.len() > MAX_HEADER_BYTES => {
-                format!("headers may have at most {MAX_HEADER_BYTES} bytes")
-            }
-            Some((name, _)) if OWN_HEADERS.iter().any(|it| it.eq_ignore_ascii_case(name)) => {
-                format!("a sink cannot be given the header {name}")
-            }
-            Some((name, value)) => return Ok((name.into(), value.trim().into())),
-        };
-        Err(SqlError::new("22023", why))
-    };
-    let lines = text.lines().map(str::trim);
-    lines.filter(|it| !it.is_empty()).map(header).collect()
-}
-
-fn destination(mut options: Vec<SqlOption>) -> Result<(Destination, Headers), SqlError> {
-    let invalid = |message| Err(SqlError::new("22023", message));
-    let mut names = Vec::from_iter(options.iter().map(super::stream_text::name_of));
-    names.sort();
-    let is_known = [
-        "webhook",
-        "headers webhook",
-        "kafka_topic",
-        "kafka_brokers kafka_topic",
-    ]
-    .contains(&&*names.join(" "));
-    let url = take_string(&mut options, "webhook")?;
-    let headers = headers(&take_string(&mut options, "headers")?.unwrap_or_default())?;
-    match (
-        url,
-        TopicOptions::take_for_stream(&mut options, &[])?.topic_after(0),
-    ) {
-        (Some(url), _) if is_known => {
-            let is_http = url.starts_with("http://") || url.starts_with("https://");
-            let is_clean = url.chars().all(|it| it.is_ascii_graphic() && it != '\\');
-            match Destination::Webhook(url) {
-                webhook if is_http && is_clean && !webhook.public().is_empty() => {
-                    Ok((webhook, headers))
-                }
-                _ => invalid("webhook must be a URL that starts with http:// or https://"),
-            }
-        }
-        (_, Some(topic)) if is_known => Ok((Destination::Topic(Box::new(topic)), headers)),
-        _ => invalid(
-            "a sink takes either webhook and perhaps headers, or kafka_topic and perhaps kafka_brokers",
-        ),
-    }
 }
 
 fn create(catalog: &mut Catalog, sink: Sink) -> Result<Arc<Sink>, SqlError> {

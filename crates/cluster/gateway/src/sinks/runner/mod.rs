@@ -2,6 +2,9 @@
 //!
 //! Whenever it is not certain what the journal holds, it drops all that it knows and reads the journal again.
 
+mod paging;
+
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::{Arc, Mutex, Weak};
@@ -13,13 +16,14 @@ use skewproof_input::Receipt;
 use skewproof_net::lock;
 use skewproof_query::Sink;
 use tokio::sync::{MutexGuard, Notify};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use super::alerts::Alerts;
 use super::courier::{Attempt, Courier};
 use super::feed::{Break, Feed, Step, Steps};
 use super::journal::{Journal, Record};
 use super::rows::{MAX_VIEW_BYTES, too_large};
-use super::{SinkProgress, Sinks};
+use super::{SinkProgress, Sinks, pager};
 use crate::Client;
 
 /// While this much is undelivered, besides the view's rows, no further version is added.
@@ -46,12 +50,17 @@ pub struct Runner {
     to_deliver: Notify,
     to_retry: Notify,
     to_report: Notify,
+    to_page: Notify,
     altered: Notify,
+    /// What is wrong with its Alertmanagers, by their URLs.
+    pager_errors: Mutex<BTreeMap<String, String>>,
 }
 
 #[derive(Default)]
 struct State {
     journal: Journal,
+    /// The newest version when the journal was read or a gap ended, and when that was.
+    began: Option<(Version, Instant)>,
     feed: Weak<Feed>,
     /// Whether the receiver has been told of a gap, and the view has not been read since.
     is_in_gap: bool,
@@ -88,13 +97,16 @@ impl Runner {
             to_deliver,
             to_retry,
             to_report,
+            to_page: Notify::new(),
             altered,
+            pager_errors: Mutex::default(),
         }
     }
 
     pub fn redefine(&self, sink: &Arc<Sink>) {
         if std::mem::replace(&mut *lock(&self.defined), sink.clone()) != *sink {
             self.altered.notify_one();
+            self.to_page.notify_one();
         }
     }
 
@@ -121,6 +133,7 @@ impl Runner {
             gateway: Some(client.0.endpoint.node().name.to_string()),
             error: (state.receiver_error.clone().or(state.view_error.clone()))
                 .or(state.failure.as_deref().map(String::from))
+                .or_else(|| lock(&self.pager_errors).values().next().cloned())
                 .or_else(|| state.journal.aside.error()),
             gaps: state.journal.gaps,
             ..SinkProgress::default()
@@ -141,8 +154,16 @@ impl Runner {
 
     /// Runs until it is dropped.
     pub(super) async fn run(self: Arc<Self>, sinks: Arc<Sinks>) {
+        tokio::select! {
+            biased;
+            never = self.keep_journal(&sinks) => match never {},
+            never = pager::run(&self, &sinks) => match never {},
+        }
+    }
+
+    async fn keep_journal(&self, sinks: &Arc<Sinks>) -> Infallible {
         loop {
-            let Err(error) = self.carry_on(&sinks).await;
+            let Err(error) = self.carry_on(sinks).await;
             tracing::debug!(self.sink.name, "reading the journal again: {error:#}");
             *lock(&self.state) = State::default();
             sleep(4 * FIRST_PAUSE).await;
@@ -157,13 +178,18 @@ impl Runner {
         let (records, progress) = sinks.client.read_journal(self.sink.id).await?;
         let first = records.keys().next().copied().unwrap_or(0);
         let mut journal = Journal::starting_at(first, progress.delivered, control.cluster);
+        journal.alerts = (lock(&self.defined).destination.alerting().cloned()).map(Alerts::new);
         for (number, body) in records {
             ensure!(number == journal.numbers.end, "the journal lacks a record");
             journal.push(serde_json::from_str(&body)?);
         }
         // The journal may have only a part of its last version.
         let next = next.max(journal.version);
-        lock(&self.state).journal = journal;
+        *lock(&self.state) = State {
+            journal,
+            began: Some((control.head(), Instant::now())),
+            ..State::default()
+        };
         tokio::select! {
             biased;
             failure = self.save(sinks, next) => failure,
@@ -183,7 +209,7 @@ impl Runner {
                 let gap = lock(&self.state).journal.records_for(
                     &vec![(version, Step::Gap.into())],
                     0,
-                    sinks.now_ms(),
+                    self.times(sinks),
                 );
                 self.append_visibly(sinks, turn, gap.unwrap_or_default())
                     .await?;
@@ -236,12 +262,14 @@ impl Runner {
                 let Some(records) = state.journal.records_for(
                     &news,
                     sinks.budget.limit(MAX_VIEW_BYTES),
-                    sinks.now_ms(),
+                    self.times(sinks),
                 ) else {
                     let error = Some(too_large());
                     return Ok(Break { version, error });
                 };
-                state.is_in_gap = false;
+                if std::mem::take(&mut state.is_in_gap) {
+                    state.began = Some((version, Instant::now()));
+                }
                 if state.view_error.take().is_some() || state.failure != failure {
                     self.to_report.notify_one();
                 }
@@ -250,6 +278,17 @@ impl Runner {
             };
             self.append_visibly(sinks, turn, records).await?;
             feed.pop(&steps);
+        }
+    }
+
+    /// The time to give each version's changes.
+    fn times(&self, sinks: &Sinks) -> impl Fn(Version) -> i64 + use<> {
+        let (control, now_ms) = (sinks.client.0.control.state(), sinks.now_ms());
+        let pages = lock(&self.defined).destination.alerting().is_some();
+        move |version| match control.footstep(version) {
+            _ if !pages => now_ms,
+            Some(footstep) => footstep.time_micros / 1000,
+            None => control.time_micros() / 1000,
         }
     }
 
@@ -328,12 +367,15 @@ impl Runner {
     async fn deliver(&self, sinks: &Sinks) -> Result<Infallible> {
         loop {
             let sink = lock(&self.defined).clone();
+            self.check_rule(&sink)?;
+            let pages = sink.destination.alerting().is_some();
             let mut courier = Courier::new(&*sinks.receivers, &sink);
             loop {
                 let error = tokio::select! {
                     biased;
                     () = self.altered.notified() => break,
-                    error = self.deliver_to(sinks, &sink, &mut courier), if !sink.is_paused => error,
+                    never = self.pass_over_changes(), if pages => match never {},
+                    error = self.deliver_to(sinks, &sink, &mut courier), if !pages && !sink.is_paused => error,
                 };
                 // This must not be cancelled, or the change might be sent both now and later.
                 let turn = self.turn.lock().await;

@@ -1,0 +1,284 @@
+//! Keeps each of a sink's Alertmanagers told of the alerts that are firing.
+//!
+//! Alertmanager stores no alerts, and takes a repeat for the same alert. So each is sent when it fires, again
+//! every [`REPEAT_INTERVAL`], and once more when it is resolved.
+//!
+//! **Invariant:** no alert is resolved for want of knowledge. While the journal or the view cannot be read, those
+//! that were firing are repeated, and an alert about the sink itself fires.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use skewproof_query::{Alerting, Destination, Sink};
+use tokio::time::{Instant, sleep};
+
+use super::Sinks;
+use super::alerts::{Moment, Pairs, Saved, Timing, VALID_MS, divide};
+use super::runner::Runner;
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
+/// A view has fallen behind once its alerts are this much older than they should be.
+pub const MAX_LAG: Duration = Duration::from_secs(30);
+const ALERTS_IN_REQUEST: usize = 256;
+const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
+
+/// One alert as Alertmanager takes it.
+#[derive(Clone, Debug)]
+pub struct Alert {
+    /// What tells it from all others.
+    pub labels: Pairs,
+    /// What else is known of it.
+    pub annotations: Pairs,
+    /// When it fired, in milliseconds since 1970.
+    pub starts_ms: i64,
+    /// When it was resolved, or else when it will be unless it is sent again.
+    pub ends_ms: i64,
+}
+
+/// What a sink knows of its view.
+pub struct Outlook {
+    /// The version up to which it has every change, and the alerts that fire then.
+    pub known: Option<(Moment, Vec<Saved>)>,
+    /// For a new pager, those too that an earlier one may have left firing.
+    pub inherited: Vec<Saved>,
+    /// Why those may not be all.
+    pub trouble: Option<String>,
+}
+
+/// An alert that an Alertmanager may have as firing.
+struct Told {
+    row: Arc<str>,
+    alert: Alert,
+    is_firing: bool,
+    due: Instant,
+}
+
+/// What one Alertmanager has been told.
+struct Pager {
+    /// By the labels that all alerts had then, and by their own. The alert about the sink has none of its own.
+    told: BTreeMap<(Arc<str>, Option<Arc<str>>), Told>,
+    is_new: bool,
+    started: Instant,
+    /// The newest version known, and since when it has been.
+    reached: (Moment, Instant),
+    trouble: Option<(Timing, String)>,
+}
+
+/// Pages as the sink is defined now, and does nothing while it is paused or of another kind.
+pub(super) async fn run(runner: &Runner, sinks: &Sinks) -> Infallible {
+    let mut pagers = BTreeMap::<String, Pager>::new();
+    loop {
+        let (sink, altered) = runner.definition_for_pagers();
+        let Some(rule) = sink.destination.alerting().filter(|_| !sink.is_paused) else {
+            altered.await;
+            continue;
+        };
+        pagers.retain(|url, _| rule.urls.contains(url));
+        for url in &rule.urls {
+            pagers.entry(url.clone()).or_insert_with(Pager::new);
+        }
+        let all = (pagers.iter_mut()).map(|(url, it)| it.run(runner, sinks, &sink, rule, url));
+        tokio::select! {
+            biased;
+            () = altered => {}
+            _ = join_all(all) => {}
+        }
+    }
+}
+
+impl Pager {
+    fn new() -> Self {
+        Self {
+            told: BTreeMap::new(),
+            is_new: true,
+            started: Instant::now(),
+            reached: (Moment::default(), Instant::now()),
+            trouble: None,
+        }
+    }
+
+    async fn run(
+        &mut self,
+        runner: &Runner,
+        sinks: &Sinks,
+        sink: &Sink,
+        rule: &Alerting,
+        url: &str,
+    ) {
+        let mut common = Pairs::from([("alertname".into(), sink.name.clone())]);
+        common.extend(rule.fixed_labels.iter().cloned());
+        let tag = Arc::from(format!("{common:?}"));
+        self.reached.1 = Instant::now();
+        loop {
+            let outlook = runner.outlook(sinks, sink, rule, self.is_new);
+            let Outlook {
+                known,
+                inherited,
+                trouble,
+            } = outlook;
+            if let Some((now, firing)) = known.filter(|it| it.0.version >= self.reached.0.version) {
+                if std::mem::take(&mut self.is_new) {
+                    self.note_firing(inherited, &tag, &common, rule);
+                }
+                if now.version > self.reached.0.version {
+                    self.reached = (now, Instant::now());
+                }
+                self.note_firing(firing, &tag, &common, rule);
+            }
+            self.note_trouble(trouble, &tag, &common, sink, rule);
+            let failure = self.send(sinks, sink, url).await.err();
+            let pause = failure.as_ref().map_or(CHECK_INTERVAL, |_| RETRY_INTERVAL);
+            let host = Destination::host_of(url);
+            runner.note_pager(url, failure.map(|why| format!("{host}: {why}")));
+            sleep(pause).await;
+        }
+    }
+
+    /// Notes that just these of the view's alerts are firing.
+    fn note_firing(&mut self, firing: Vec<Saved>, tag: &Arc<str>, common: &Pairs, rule: &Alerting) {
+        for ((own_tag, key), told) in &mut self.told {
+            let is_firing = |key| firing.binary_search_by_key(&key, |it| &it.0).is_ok();
+            if own_tag != tag || key.as_ref().is_some_and(|it| !is_firing(it)) {
+                told.set_firing(false);
+            }
+        }
+        for (key, timing, row) in firing {
+            let describe = || {
+                let (mut labels, annotations) = divide(&row, rule);
+                labels = common.clone().into_iter().chain(labels).collect();
+                (labels, annotations)
+            };
+            self.fire(
+                (tag.clone(), Some(key)),
+                &row,
+                timing.starts_ms(rule),
+                describe,
+            );
+        }
+    }
+
+    /// The alert about the sink waits and lingers as its others do, but waits no longer than [`MAX_LAG`].
+    fn note_trouble(
+        &mut self,
+        why: Option<String>,
+        tag: &Arc<str>,
+        common: &Pairs,
+        sink: &Sink,
+        rule: &Alerting,
+    ) {
+        let is_stuck = self.reached.1.elapsed() > MAX_LAG;
+        let why = why.or_else(|| is_stuck.then(|| format!("it has not been read for {MAX_LAG:?}")));
+        let elapsed = self.started.elapsed();
+        let now = Moment {
+            version: elapsed.as_micros() as u64,
+            ms: elapsed.as_millis() as i64,
+        };
+        let rule = &Alerting {
+            for_ms: rule.for_ms.min(MAX_LAG.as_millis() as i64),
+            ..rule.clone()
+        };
+        let holds = why.is_some();
+        if let Some(why) = why {
+            self.trouble
+                .get_or_insert((Timing::beginning(now), String::new()))
+                .1 = why;
+        }
+        let Some((timing, why)) = &mut self.trouble else {
+            return;
+        };
+        timing.note(holds, now, rule);
+        let (key, why) = ((tag.clone(), None), Arc::<str>::from(why.as_str()));
+        if timing.is_firing(now, rule) {
+            self.fire(key, &why, i64::MAX, || {
+                let mut labels = common.clone();
+                labels.insert("alertname".into(), TROUBLE_NAME.into());
+                labels.insert("sink".into(), sink.name.clone());
+                let summary = format!("Alerts from the view {} may be missing: {why}", sink.view);
+                (labels, Pairs::from([("summary".into(), summary)]))
+            });
+        } else if let Some(told) = self.told.get_mut(&key) {
+            told.set_firing(false);
+        }
+    }
+
+    /// `describe` gives the labels and annotations for `row`. A change of these alone waits for the next repeat.
+    fn fire(
+        &mut self,
+        key: (Arc<str>, Option<Arc<str>>),
+        row: &Arc<str>,
+        starts_ms: i64,
+        describe: impl Fn() -> (Pairs, Pairs),
+    ) {
+        let told = self.told.entry(key).or_insert_with(|| {
+            let (labels, annotations) = describe();
+            Told {
+                row: row.clone(),
+                alert: Alert {
+                    labels,
+                    annotations,
+                    starts_ms,
+                    ends_ms: i64::MAX,
+                },
+                is_firing: true,
+                due: Instant::now(),
+            }
+        });
+        told.set_firing(true);
+        if told.due <= Instant::now() && told.row != *row {
+            (told.row, told.alert.annotations) = (row.clone(), describe().1);
+        }
+    }
+
+    async fn send(&mut self, sinks: &Sinks, sink: &Sink, url: &str) -> Result<(), String> {
+        let (now, now_ms) = (Instant::now(), sinks.now_ms());
+        self.told
+            .retain(|_, it| it.is_firing || it.alert.ends_ms > now_ms);
+        let mut due = Vec::from_iter(self.told.values_mut().filter(|it| it.due <= now));
+        let (mut outcome, mut batches) = (Ok(()), due.chunks_mut(ALERTS_IN_REQUEST));
+        while outcome.is_ok()
+            && let Some(batch) = batches.next()
+        {
+            let alerts = Vec::from_iter(batch.iter_mut().map(|it| it.next_alert(now_ms)));
+            outcome = sinks.receivers.page(sink, url, &alerts).await;
+            for told in batch.iter_mut().filter(|_| outcome.is_ok()) {
+                told.due = now + REPEAT_INTERVAL;
+            }
+        }
+        self.told.retain(|_, it| it.is_firing || it.due <= now);
+        if outcome.is_err() {
+            // It may have been restarted, and have none of them.
+            self.told.values_mut().for_each(|it| it.due = now);
+        }
+        outcome.map_err(|it| it.why())
+    }
+}
+
+impl Told {
+    fn set_firing(&mut self, is_firing: bool) {
+        if std::mem::replace(&mut self.is_firing, is_firing) != is_firing {
+            self.due = Instant::now();
+        }
+    }
+
+    /// Its own `ends_ms` is the time by which Alertmanager will have resolved it unasked.
+    fn next_alert(&mut self, now_ms: i64) -> Alert {
+        let alert = &mut self.alert;
+        alert.starts_ms = alert.starts_ms.min(now_ms - 1);
+        if self.is_firing || alert.ends_ms == i64::MAX {
+            alert.ends_ms = now_ms + VALID_MS;
+        }
+        Alert {
+            ends_ms: if self.is_firing {
+                alert.ends_ms
+            } else {
+                now_ms
+            },
+            ..alert.clone()
+        }
+    }
+}
