@@ -7,8 +7,9 @@ and one steady alert that carried its value sent 149 changes in six minutes.
 
 ## Scraping
 
-A scrape is `SELECT *` through the path of `/v1/sql`, so it has that path's authentication, memory pools and limits. A read already waits for all that was saved before it.
+A scrape is `SELECT *` through the path of `/v1/sql`, so it has that path's authentication, memory pools and limits. A read already waits for the newest version.
 So "stale" needs no threshold of its own: the read gets nine tenths of the timeout that Prometheus sends, and fails with the reason.
+That missed a cluster which makes no versions at all, so a gateway that is not ready fails the scrape too.
 
 Taking only texts as labels was the first idea. `GROUP BY rack` with a numeric rack would then pass while it had one row, and fail on the day that it had two. So keys are labels too.
 `promtool` refuses a gauge whose name ends in `_count`, which is just what `count(*)` gives. Such a metric is now untyped, instead of being renamed.

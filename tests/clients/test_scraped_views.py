@@ -21,7 +21,7 @@ def scrape(cluster: Cluster, path: str) -> tuple[int, str]:
 
 
 def samples(cluster: Cluster, path: str) -> set[str]:
-    status, text = scrape(cluster, path)
+    status, text = eventually(lambda: (it := scrape(cluster, path))[0] != 503 and it)
     assert status == 200, text
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     return {line for line in text.splitlines() if not line.startswith("#")}
@@ -41,8 +41,7 @@ def test_prometheus_has_the_values_of_select_until_the_view_is_suspended(cluster
             rows = [(it["metric"]["team"], int(it["metric"]["rack"]), float(it["value"][1])) for it in found]
             assert sorted(rows) == sorted(cluster.sql(f"SELECT team, rack, {column} FROM load"))
         suspend(cluster, "load")
-        status, why = scrape(cluster, "load")
-        assert status == 503 and "suspended" in why
+        eventually(lambda: (it := scrape(cluster, "load"))[0] == 503 and "suspended" in it[1])
         eventually(lambda: prometheus.values("up") == [0] and not prometheus.ask("load_cpu"))
         resume(cluster, "load")
         eventually(lambda: len(prometheus.ask("load_cpu")) == 200)
@@ -70,18 +69,19 @@ def test_each_type_has_a_value_and_null_has_none(cluster: Cluster) -> None:
 def test_what_cannot_be_scraped_is_refused_with_its_cause(cluster: Cluster, path: str, status: int, words: str) -> None:
     cluster.sql("CREATE TABLE IF NOT EXISTS twins (host TEXT, n INT)")
     cluster.sql("INSERT INTO twins VALUES ('', 1), (NULL, 2)")
-    found, why = scrape(cluster, path)
+    found, why = eventually(lambda: (it := scrape(cluster, path))[0] != 503 and it)
     assert found == status and words in why
 
 
-def test_a_scrape_needs_a_reader_and_never_gets_stale_values(tmp_path: Path) -> None:
+@pytest.mark.parametrize("lost", ["worker", "coordinator"])
+def test_a_scrape_needs_a_reader_and_gets_no_stale_values(tmp_path: Path, lost: str) -> None:
     credentials = Credentials(tmp_path / "credentials")
     credentials.add_user("prometheus", "--read")
     credentials.add_user("feed", "--produce", "s")
     with SecuredCluster(tmp_path / "cluster", credentials, "--no-restart", workers=1) as cluster:
         cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) AS n FROM s")
-        assert [cluster.request("GET", "/metrics/v", user=it)[0] for it in (None, "feed", "prometheus")] == [401, 403, 200]
-        for worker in cluster.nodes("worker"):
-            cluster.kill(worker["id"])
-        status, why = cluster.request("GET", "/metrics/v", headers={"X-Prometheus-Scrape-Timeout-Seconds": "1"})
-        assert status == 503, why
+        assert [cluster.request("GET", "/metrics/v", user=it)[0] for it in (None, "feed")] == [401, 403]
+        eventually(lambda: cluster.request("GET", "/metrics/v", user="prometheus")[0] == 200)
+        for node in cluster.nodes(lost):
+            cluster.kill(node["id"])
+        eventually(lambda: cluster.request("GET", "/metrics/v", headers={"X-Prometheus-Scrape-Timeout-Seconds": "1"})[0] == 503)

@@ -10,9 +10,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any, Self
 from urllib.parse import urlencode
-from urllib.request import urlopen
+from urllib.request import Request, urlopen
 
-from support.harness import PATIENCE, ROOT, eventually, reserve_port
+from support.harness import PATIENCE, ROOT, Cluster, eventually, reserve_port
 
 COLLECTOR = os.environ.get("SKEWPROOF_COLLECTOR", str(ROOT / "target/tools/bin/otelcol"))
 
@@ -143,3 +143,50 @@ def paged() -> Iterator[Pages]:
 
     with listening(Handler) as pages.address:
         yield pages
+
+
+class NodeExporter(Program):
+    def __init__(self, directory: Path) -> None:
+        super().__init__(directory)
+        parts = [f"--collector.{it}" for it in ("disable-defaults", "cpu", "meminfo", "loadavg")]
+        self.command, self.ready_path = ["prometheus-node-exporter", f"--web.listen-address={self.address}", *parts], "/"
+
+
+class Collector(Program):
+    """It exports its host's metrics, and what it is sent, to each of `endpoints` with the exporter's defaults."""
+
+    def __init__(self, directory: Path, *endpoints: str) -> None:
+        super().__init__(directory)
+        receivers = {
+            "otlp": {"protocols": {"http": {"endpoint": self.address}}},
+            "hostmetrics": {"collection_interval": "1s", "scrapers": {"cpu": {}, "memory": {}, "load": {}}},
+        }
+        exporters = {f"otlphttp/{at}": {"endpoint": it} for at, it in enumerate(endpoints)}
+        pipelines = {"metrics": {"receivers": list(receivers), "exporters": list(exporters)}}
+        service = {"telemetry": {"metrics": {"level": "none"}}, "pipelines": pipelines}
+        self.configure({"receivers": receivers, "exporters": exporters, "service": service})
+        self.command, self.ready_path = [COLLECTOR, "--config", "config.yml"], None
+
+    def is_ready(self) -> bool:
+        return super().is_ready() and "Everything is ready" in self.output()
+
+    def send(self, request: dict) -> None:
+        posted = Request(f"{self.url}/v1/metrics", json.dumps(request).encode(), {"Content-Type": "application/json"})
+        urlopen(posted, timeout=PATIENCE).close()
+
+
+@contextmanager
+def dropping_answers(cluster: Cluster) -> Iterator[str]:
+    """A proxy that hangs up once the first gateway has answered a new request. A retry goes to the second."""
+    seen: set[bytes] = set()
+
+    class Handler(Quiet):
+        def do_POST(self) -> None:
+            body = self.body()
+            status, answer = cluster.request("POST", self.path, body, dict(self.headers), gateway=int(body in seen))
+            if body in seen:
+                self.answer(status, answer, self.headers["Content-Type"])
+            seen.add(body)
+
+    with listening(Handler) as address:
+        yield f"http://{address}"

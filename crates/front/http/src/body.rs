@@ -151,7 +151,7 @@ impl Held {
     }
 }
 
-fn no_room(error: SqlError) -> Rejection {
+pub fn no_room(error: SqlError) -> Rejection {
     let error = format!("the gateway holds too many requests: {}", error.message);
     Rejection::new(StatusCode::TOO_MANY_REQUESTS, error)
 }

@@ -4,6 +4,7 @@
 //! go to [`Client::save`], in the `client` crate's `ingest.rs`.
 
 pub mod channel;
+pub mod samples;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -183,7 +184,7 @@ impl Ingest {
             .bodies
             .read(self.user_name(&head), head.expects_continue, body)
             .await;
-        self.check_token(&head)?;
+        self.check_token(head.user.as_ref())?;
         let bytes = body.as_ref().map(|body| &body.bytes);
         let (mut stream, mut records) = self.resolve(&head, bytes).await?;
         let is_real = head.parameters.as_ref().is_ok_and(|it| !it.dry_run);
@@ -228,8 +229,8 @@ impl Ingest {
     }
 
     /// Fails if the request's token has been revoked since it began.
-    fn check_token(&self, head: &Head) -> Result<(), Rejection> {
-        match (&self.users, &head.user) {
+    fn check_token(&self, user: Option<&Arc<User>>) -> Result<(), Rejection> {
+        match (&self.users, user) {
             (Some(users), Some(user)) if !users.include(user) => Err(guard::stranger()),
             _ => Ok(()),
         }
@@ -376,13 +377,27 @@ impl Ingest {
         if body.len() <= inline_bytes && !may_block {
             return stream.decoder.decode(reading, body);
         }
-        let queue = usize::from(body.len() > small_bytes || may_block);
+        let is_large = body.len() > small_bytes || may_block;
+        let (its, body) = (stream.clone(), body.clone());
+        (self.decode_aside(&stream, is_large, move || {
+            its.decoder.decode(reading, &body)
+        }))
+        .await
+    }
+
+    /// Decodes on another thread, in the turn of `stream`.
+    async fn decode_aside<T: Send + 'static>(
+        &self,
+        stream: &StreamDecoder,
+        is_large: bool,
+        decode: impl FnOnce() -> Result<T, Rejection> + Send + 'static,
+    ) -> Result<T, Rejection> {
+        let queue = usize::from(is_large);
         let _turn = stream.turns[queue].acquire().await;
         let slot = self.decoding_slots[queue].clone().acquire_owned().await;
-        let (its, body) = (stream.clone(), body.clone());
         let decoded = tokio::task::spawn_blocking(move || {
             let _slot = slot;
-            its.decoder.decode(reading, &body)
+            decode()
         });
         decoded
             .await

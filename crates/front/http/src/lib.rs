@@ -94,6 +94,9 @@ pub async fn serve(
         } else if request.method() == Method::POST && request.uri().path() == ingest::channel::PATH
         {
             ingest.clone().open_channel(request).map(Ok).left_future()
+        } else if let Some(protocol) = ingest::samples::Protocol::of(&request) {
+            let saving = ingest.clone().post_samples(protocol, request);
+            saving.map(Ok).boxed().right_future()
         } else {
             router.clone().oneshot(request).boxed().right_future()
         }

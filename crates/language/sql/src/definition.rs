@@ -46,6 +46,12 @@ pub(crate) enum Definition {
         retention_micros: Option<i64>,
         table: Option<Table>,
     },
+    /// CREATE STREAM with the option `metrics`, which gives the window.
+    Metrics {
+        name: String,
+        if_not_exists: bool,
+        micros: i64,
+    },
     View(ViewDefinition),
     PlainView(ViewDefinition),
     Sink(SinkStatement),
@@ -168,6 +174,13 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
         return Err(SqlError::unsupported(constraint).into());
     }
     let options = parser.parse_options(Keyword::WITH)?;
+    if let Some(micros) = crate::metrics::window(&options, !columns.is_empty())? {
+        return Ok(Definition::Metrics {
+            name,
+            if_not_exists,
+            micros,
+        });
+    }
     Ok(stream_of((name, if_not_exists), &columns, options)?)
 }
 

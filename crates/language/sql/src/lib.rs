@@ -14,6 +14,7 @@ mod generic;
 mod kept;
 mod limits;
 mod lower;
+mod metrics;
 mod options;
 mod packing;
 mod parameters;

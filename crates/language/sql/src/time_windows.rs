@@ -13,7 +13,7 @@ use crate::{SqlError, Type, Value, syntax};
 /// Every record is handled once for each window that it is in.
 const MAX_WINDOWS_OF_A_ROW: i128 = 64;
 
-/// The subquery that `factor` stands for, if it is one of these functions.
+/// The subquery that `factor` stands for, if it is one of these functions or of those for [metrics](crate::metrics).
 pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
     as_subquery_of_dates(factor, |_, _| Ok(false))
 }
@@ -23,6 +23,9 @@ pub(crate) fn as_subquery_of_dates(
     factor: &TableFactor,
     is_date: impl FnOnce(&ast::Select, &ast::Expr) -> Result<bool, SqlError>,
 ) -> Result<Option<TableFactor>, SqlError> {
+    if let Some(subquery) = crate::metrics::as_subquery(factor)? {
+        return Ok(Some(subquery));
+    }
     let (name, args, alias) = match factor {
         TableFactor::Table {
             name,

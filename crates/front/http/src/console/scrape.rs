@@ -1,6 +1,7 @@
 //! `GET /metrics/{view}`: a view's rows in Prometheus's text format. `docs/prometheus.md` describes it.
 //!
-//! It is an ordinary read, so it has every record that was saved before it began, or else it fails.
+//! It is an ordinary read, so it waits for the newest version. It fails if that takes too long, or if no new
+//! versions come, since Prometheus would take old values for present ones.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -47,6 +48,9 @@ pub async fn get(
 ) -> Result<impl IntoResponse, Rejection> {
     let Query(Parameters { labels }) = Query::try_from_uri(&uri)
         .map_err(|_| Rejection::invalid("expected ?labels=COLUMN,COLUMN or no parameter"))?;
+    client.health().map_err(|why| {
+        Rejection::new(StatusCode::SERVICE_UNAVAILABLE, format!("\"{name}\" may be stale: {why}"))
+    })?;
     let read = async {
         let catalog = client.fresh_catalog().await?;
         let view = (catalog.view(&name)).or_else(|| catalog.view(&name.to_lowercase()));

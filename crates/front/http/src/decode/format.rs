@@ -99,17 +99,7 @@ impl Reading {
     pub(crate) fn of(headers: &HeaderMap) -> Result<Self, Rejection> {
         let unsupported = |error: String| Rejection::new(StatusCode::UNSUPPORTED_MEDIA_TYPE, error);
         let text = |name| headers.get(name).map(|it| it.to_str().unwrap_or("?"));
-        let encoding = text(header::CONTENT_ENCODING).map(str::to_ascii_lowercase);
-        let compression = match encoding.as_deref() {
-            None | Some("identity") => None,
-            Some("gzip" | "x-gzip") => Some(Compression::Gzip),
-            Some("zstd") => Some(Compression::Zstd),
-            Some(other) => {
-                return Err(unsupported(format!(
-                    "expected a Content-Encoding of gzip or zstd, found \"{other:.80}\""
-                )));
-            }
-        };
+        let compression = Compression::of(headers)?;
         let media_type = text(header::CONTENT_TYPE).and_then(|it| it.split(';').next());
         let media_type = media_type.unwrap_or_default().trim();
         let known = (Format::MEDIA_TYPES.iter()).find(|it| it.0.eq_ignore_ascii_case(media_type));
@@ -151,8 +141,21 @@ impl Reading {
 }
 
 impl Compression {
+    pub(crate) fn of(headers: &HeaderMap) -> Result<Option<Self>, Rejection> {
+        let encoding = (headers.get(header::CONTENT_ENCODING)).map(|it| it.to_str().unwrap_or("?"));
+        match encoding.map(str::to_ascii_lowercase).as_deref() {
+            None | Some("identity") => Ok(None),
+            Some("gzip" | "x-gzip") => Ok(Some(Self::Gzip)),
+            Some("zstd") => Ok(Some(Self::Zstd)),
+            Some(other) => Err(Rejection::new(
+                StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                format!("expected a Content-Encoding of gzip or zstd, found \"{other:.80}\""),
+            )),
+        }
+    }
+
     /// Stops as soon as the result is larger than a body may be.
-    pub(super) fn expand(self, body: &[u8]) -> Result<Bytes, Rejection> {
+    pub(crate) fn expand(self, body: &[u8]) -> Result<Bytes, Rejection> {
         let mut expanded = Vec::with_capacity(MAX_BODY_BYTES.min(8 * body.len()));
         let limit = MAX_BODY_BYTES as u64 + 1;
         let read = match self {

@@ -226,7 +226,7 @@ impl Ingest {
             .bodies
             .read_portion(self.user_name(head), portions, label.bytes)
             .await?;
-        self.check_token(head)
+        self.check_token(head.user.as_ref())
             .map_err(|why| portions.abandon(why))?;
         check_right(head.user.as_deref(), &label.stream)?;
         head.stream = label.stream;

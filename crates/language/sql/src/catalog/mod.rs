@@ -144,6 +144,25 @@ impl Define for Catalog {
     }
 }
 
+fn create_metrics(
+    catalog: &mut Catalog,
+    name: &str,
+    if_not_exists: bool,
+    micros: i64,
+) -> Result<Defined, SqlError> {
+    let (mut grown, [stream, view]) = (catalog.clone(), crate::metrics::definitions(name, micros));
+    for (name, _) in [&view, &stream] {
+        catalog.is_free(name, if_not_exists)?;
+    }
+    let (stream, view) = (grown.apply(&stream.1)?, grown.apply(&view.1)?);
+    *catalog = grown;
+    Ok(Defined {
+        view: view.view,
+        existing_view: view.existing_view,
+        ..stream
+    })
+}
+
 /// The steps that definitions share.
 pub(crate) trait Steps: Sized {
     /// The stream with this name, or PostgreSQL's error for there being none.
@@ -247,6 +266,13 @@ impl Steps for Catalog {
                     },
                 };
                 defined = self.create_stream(Arc::new(stream), if_not_exists)?;
+            }
+            Definition::Metrics {
+                name,
+                if_not_exists,
+                micros,
+            } => {
+                defined = create_metrics(self, &name, if_not_exists, micros)?;
             }
             Definition::View(view) if view.or_replace && self.find(&view.name).is_some() => {
                 defined = self.replace(&view.name, &sql)?;

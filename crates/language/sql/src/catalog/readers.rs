@@ -216,7 +216,7 @@ impl VisitorMut for Rewriting<'_> {
         ControlFlow::Continue(())
     }
 
-    /// TUMBLE and HOP name their relation in an argument, so they are written out first.
+    /// TUMBLE, HOP and the functions for metrics name their relation in an argument, so they are written out first.
     fn pre_visit_table_factor(&mut self, factor: &mut TableFactor) -> ControlFlow<Self::Break> {
         if let Ok(Some(windows)) = time_windows::as_subquery(factor) {
             *factor = windows;

@@ -1,0 +1,190 @@
+//! Gathers samples as columns, and counts those that cannot be stored.
+
+use std::borrow::Cow;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayBuilder, ArrayRef, Float64Builder, StringBuilder, TimestampMicrosecondBuilder,
+};
+
+use crate::Rejection;
+use crate::rejection::shorten;
+
+/// A batch takes no further sample once it has this many bytes.
+const BATCH_BYTES: usize = 8 << 20;
+/// Each sample repeats its labels, so a request's samples can be far larger than its body.
+const MAX_BYTES: usize = 128 << 20;
+const MAX_SERIES_BYTES: usize = 64 << 10;
+/// One more than this is refused, so a longer list need not be gathered.
+pub const MAX_LABELS: usize = 256;
+const SAMPLE_BYTES: usize = 24;
+
+/// A label's name and value, which may not be UTF-8.
+pub type Label<'a> = (Cow<'a, [u8]>, Cow<'a, [u8]>);
+
+pub struct Batches {
+    /// The times that a sample may have, in microseconds.
+    window: RangeInclusive<i64>,
+    times: TimestampMicrosecondBuilder,
+    names: StringBuilder,
+    labels: StringBuilder,
+    values: Float64Builder,
+    /// The name and the labels of the series that samples now belong to, unless it has a `fault`.
+    series: (String, String),
+    fault: Option<&'static str>,
+    /// The work done, counted as the bytes that it would take to store all, and that at the last batch's end.
+    bytes: (usize, usize),
+    outcome: Samples,
+}
+
+/// What a request amounts to.
+#[derive(Default)]
+pub struct Samples {
+    /// Each has the columns of times, names, labels and values.
+    pub batches: Vec<Vec<ArrayRef>>,
+    pub bytes: usize,
+    pub refused: u64,
+    /// Why the first was refused.
+    pub why: Option<String>,
+}
+
+/// The JSON of some labels, which is the same in whichever order they come. An empty label is the same as none.
+fn write_labels(labels: &mut [Label], json: &mut String) -> Result<(), &'static str> {
+    labels.sort_unstable();
+    if labels.windows(2).any(|it| it[0].0 == it[1].0) {
+        return Err("has a label twice");
+    } else if labels.len() > MAX_LABELS {
+        return Err("has too many labels");
+    }
+    json.push('{');
+    for (name, value) in labels.iter().filter(|(_, value)| !value.is_empty()) {
+        json.extend((json.len() > 1).then_some(','));
+        write_text(text(name)?, json);
+        json.push(':');
+        write_text(text(value)?, json);
+    }
+    json.push('}');
+    (json.len() <= MAX_SERIES_BYTES)
+        .then_some(())
+        .ok_or("has over 64 KiB of labels")
+}
+
+fn write_text(text: &str, json: &mut String) {
+    match text
+        .bytes()
+        .any(|it| it < b' ' || it == b'"' || it == b'\\')
+    {
+        true => json.push_str(&serde_json::Value::from(text).to_string()),
+        false => json.extend(["\"", text, "\""]),
+    }
+}
+
+fn text(bytes: &[u8]) -> Result<&str, &'static str> {
+    let text = str::from_utf8(bytes).ok().filter(|it| !it.contains('\0'));
+    (text.filter(|it| it.len() <= MAX_SERIES_BYTES))
+        .ok_or("has a name or a label that is not UTF-8, has a zero byte or is over 64 KiB")
+}
+
+impl Batches {
+    pub fn new(window: RangeInclusive<i64>) -> Self {
+        Self {
+            window,
+            times: TimestampMicrosecondBuilder::new()
+                .with_data_type(skewproof_query::Type::TimestampTz.arrow()),
+            names: StringBuilder::new(),
+            labels: StringBuilder::new(),
+            values: Float64Builder::new(),
+            series: Default::default(),
+            fault: None,
+            bytes: (0, 0),
+            outcome: Samples::default(),
+        }
+    }
+
+    /// Says which series the next samples belong to. Its name is `name` followed by `ending`.
+    pub fn begin(
+        &mut self,
+        name: &[u8],
+        ending: &str,
+        labels: &mut [Label],
+    ) -> Result<(), Rejection> {
+        let (own_name, json) = &mut self.series;
+        own_name.clear();
+        json.clear();
+        own_name.extend([&String::from_utf8_lossy(name), ending]);
+        let named = text(name).and_then(|it| (!it.is_empty()).then_some(()).ok_or("has no name"));
+        self.fault = named.and_then(|()| write_labels(labels, json)).err();
+        let sizes = labels
+            .iter()
+            .map(|(name, value)| 1 + name.len() + value.len());
+        self.spend(if self.fault.is_some() {
+            name.len() + sizes.sum::<usize>()
+        } else {
+            0
+        })
+    }
+
+    /// Adds a sample. One without a value marks the end of its series.
+    pub fn add(&mut self, micros: i64, value: Option<f64>) -> Result<(), Rejection> {
+        match self.fault {
+            Some(fault) => return self.refuse(fault),
+            None if micros < *self.window.start() => {
+                return self.refuse("is older than the stream's window");
+            }
+            None if micros > *self.window.end() => return self.refuse("is too far in the future"),
+            None => {}
+        }
+        self.times.append_value(micros);
+        self.names.append_value(&self.series.0);
+        self.labels.append_value(&self.series.1);
+        self.values.append_option(value);
+        self.spend_sample()?;
+        if self.bytes.0 - self.bytes.1 >= BATCH_BYTES {
+            self.end_batch();
+        }
+        Ok(())
+    }
+
+    /// Counts a sample of the present series as refused.
+    pub fn refuse(&mut self, why: &str) -> Result<(), Rejection> {
+        let (name, labels) = &self.series;
+        self.outcome.refused += 1;
+        (self.outcome.why).get_or_insert_with(|| {
+            format!("a sample of {}{} {why}", shorten(name), shorten(labels))
+        });
+        self.spend_sample()
+    }
+
+    fn spend_sample(&mut self) -> Result<(), Rejection> {
+        self.spend(SAMPLE_BYTES + self.series.0.len() + self.series.1.len())
+    }
+
+    pub fn spend(&mut self, bytes: usize) -> Result<(), Rejection> {
+        self.bytes.0 += bytes;
+        match self.bytes.0 > MAX_BYTES {
+            true => Err(Rejection::too_large("samples with their labels", MAX_BYTES)),
+            false => Ok(()),
+        }
+    }
+
+    fn end_batch(&mut self) {
+        self.bytes.1 = self.bytes.0;
+        if !self.times.is_empty() {
+            self.outcome.batches.push(vec![
+                Arc::new(self.times.finish()),
+                Arc::new(self.names.finish()),
+                Arc::new(self.labels.finish()),
+                Arc::new(self.values.finish()),
+            ]);
+        }
+    }
+
+    pub fn finish(mut self) -> Samples {
+        self.end_batch();
+        Samples {
+            bytes: self.bytes.0,
+            ..self.outcome
+        }
+    }
+}

@@ -1,0 +1,249 @@
+//! Takes metrics from Prometheus's remote write and from OTLP. `docs/metrics.md` describes both.
+//!
+//! Their senders number nothing, so a retry is saved again. The stream's view then has one row for each name,
+//! labels and time. It keeps a window of time, and a sample that lies outside that is refused here.
+
+mod batches;
+mod otlp;
+mod remote_write;
+mod wire;
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use arrow::array::RecordBatch;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::http::{Method, StatusCode, header};
+use axum::response::{IntoResponse, Response};
+use percent_encoding::percent_decode_str;
+use prost::encoding::{bytes, int64, string};
+use skewproof_input::Records;
+use skewproof_query::{Catalog, Stream, Type};
+use skewproof_security::{Action, User};
+
+use self::batches::{Batches, Samples};
+use super::{Ingest, check_right};
+use crate::body::no_room;
+use crate::{Compression, Rejection, guard};
+
+const PROTOBUF: &str = "application/x-protobuf";
+/// What `CREATE STREAM ... WITH (metrics = ...)` adds to the name of the view, for that of the stream.
+const SENT: &str = "_sent";
+const COLUMNS: [Type; 4] = [Type::TimestampTz, Type::Text, Type::Text, Type::Double];
+/// As in Prometheus.
+const MAX_AHEAD_MICROS: i64 = 600_000_000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Protocol {
+    RemoteWrite,
+    Otlp,
+}
+
+/// Who has sent a request, and to which name.
+struct Sender {
+    name: String,
+    user: Option<Arc<User>>,
+}
+
+impl Protocol {
+    /// That of a request for [`Ingest::post_samples`], and the name in its path.
+    fn and_name<'a>(method: &Method, path: &'a str) -> Option<(Self, &'a str)> {
+        let rest = path
+            .strip_prefix("/v1/streams/")
+            .filter(|_| method == Method::POST)?;
+        match rest.split_once('/')? {
+            (name, "api/v1/write") => Some((Self::RemoteWrite, name)),
+            (name, "v1/metrics") => Some((Self::Otlp, name)),
+            _ => None,
+        }
+    }
+
+    pub fn of(request: &Request) -> Option<Self> {
+        Self::and_name(request.method(), request.uri().path()).map(|(it, _)| it)
+    }
+
+    /// Checks how a request says that it is written. Snappy is left to [`remote_write`].
+    fn compression(self, parts: &Parts) -> Result<Option<Compression>, Rejection> {
+        let unsupported = |what| {
+            Err(Rejection::new(
+                StatusCode::UNSUPPORTED_MEDIA_TYPE,
+                format!("expected {what}"),
+            ))
+        };
+        let text = |name| {
+            parts
+                .headers
+                .get(name)
+                .map(|it| it.to_str().unwrap_or("?").to_ascii_lowercase())
+        };
+        let kind = text(header::CONTENT_TYPE).unwrap_or_default();
+        match self {
+            _ if parts.uri.query().is_some() => Err(Rejection::invalid("expected no parameters")),
+            _ if !kind.starts_with(PROTOBUF) => {
+                unsupported("the Content-Type application/x-protobuf")
+            }
+            Self::Otlp => Compression::of(&parts.headers),
+            _ if kind.contains("proto=") && !kind.contains("prometheus.writerequest") => {
+                unsupported("remote write 1.0")
+            }
+            _ if text(header::CONTENT_ENCODING).is_some_and(|it| it != "snappy") => {
+                unsupported("the Content-Encoding snappy")
+            }
+            Self::RemoteWrite => Ok(None),
+        }
+    }
+
+    /// The answer, given how many samples were refused and why the first was.
+    fn answer(self, outcome: Result<(u64, Option<String>), Rejection>) -> Response {
+        let mut message = Vec::new();
+        let head = match (self, outcome) {
+            (Self::RemoteWrite, Ok((_, None))) => return StatusCode::NO_CONTENT.into_response(),
+            (Self::RemoteWrite, Ok((count, Some(why)))) => {
+                return Rejection::invalid(format!("all samples are saved but {count}: {why}"))
+                    .into_response();
+            }
+            (Self::RemoteWrite, Err(mut rejection)) => {
+                // By default, Prometheus drops what gets a 429.
+                if rejection.status == StatusCode::TOO_MANY_REQUESTS {
+                    rejection.status = StatusCode::SERVICE_UNAVAILABLE;
+                }
+                return rejection.into_response();
+            }
+            (Self::Otlp, Ok((count, why))) => {
+                if let Some(why) = why {
+                    let mut partial_success = Vec::new();
+                    int64::encode(1, &count.cast_signed(), &mut partial_success);
+                    string::encode(2, &why, &mut partial_success);
+                    bytes::encode(1, &partial_success, &mut message);
+                }
+                StatusCode::OK.into_response()
+            }
+            (Self::Otlp, Err(rejection)) => {
+                // This is a `google.rpc.Status`.
+                string::encode(2, &rejection.error, &mut message);
+                rejection.into_response()
+            }
+        };
+        (
+            head.into_parts().0,
+            [(header::CONTENT_TYPE, PROTOBUF)],
+            message,
+        )
+            .into_response()
+    }
+}
+
+/// The stream behind the view of samples with this name, and the times that the view would keep.
+fn target(catalog: &Catalog, name: &str) -> Option<(Arc<Stream>, RangeInclusive<i64>)> {
+    let view = catalog
+        .view(name)
+        .or_else(|| catalog.view(&name.to_lowercase()))?;
+    let stream = catalog.stream(&format!("{}{SENT}", view.name))?;
+    let now = SystemTime::now()
+        .duration_since(UNIX_EPOCH)
+        .ok()?
+        .as_micros() as i64;
+    let oldest = view
+        .ranges
+        .iter()
+        .map(|it| now.saturating_add(it.shift))
+        .max();
+    let fits = stream.table.is_none()
+        && stream.topic.is_none()
+        && stream.columns.iter().map(|it| it.ty).eq(COLUMNS);
+    fits.then(|| (stream.clone(), oldest.unwrap_or(0)..=now + MAX_AHEAD_MICROS))
+}
+
+impl Ingest {
+    /// Handles a request of which [`Protocol::of`] knows.
+    pub async fn post_samples(self: Arc<Self>, protocol: Protocol, request: Request) -> Response {
+        let (parts, body) = request.into_parts();
+        match self.admit_samples(&parts) {
+            Ok(sender) => protocol.answer(self.save_samples(protocol, sender, &parts, body).await),
+            Err(why) => {
+                guard::refuse(why.clone(), &parts.headers, body).await;
+                protocol.answer(Err(why))
+            }
+        }
+    }
+
+    fn admit_samples(&self, parts: &Parts) -> Result<Sender, Rejection> {
+        let name = Protocol::and_name(&parts.method, parts.uri.path()).map_or("", |it| it.1);
+        let name = percent_decode_str(name).decode_utf8_lossy();
+        let identify = |users| guard::identify(users, &parts.headers);
+        let user = self.users.as_ref().map(identify).transpose()?;
+        check_right(user.as_deref(), &format!("{name}{SENT}"))?;
+        Ok(Sender {
+            name: name.into_owned(),
+            user,
+        })
+    }
+
+    async fn save_samples(
+        &self,
+        protocol: Protocol,
+        Sender { name, user }: Sender,
+        parts: &Parts,
+        body: Body,
+    ) -> Result<(u64, Option<String>), Rejection> {
+        let account = user.as_ref().map_or(&self.default_user, |it| &it.name);
+        let expects_continue = parts.headers.contains_key(header::EXPECT);
+        let mut body = self.bodies.read(account, expects_continue, body).await?;
+        self.check_token(user.as_ref())?;
+        let compression = protocol.compression(parts)?;
+        self.client.confirm_names(0).await?;
+        let (stream, window) = target(&self.client.catalog(), &name).ok_or_else(|| {
+            let error =
+                format!("\"{name}\" was not made by CREATE STREAM ... WITH (metrics = '1 hour')");
+            Rejection::new(StatusCode::NOT_FOUND, error)
+        })?;
+        if let Some(user) = &user {
+            user.rights.check(Action::Produce(&stream.name))?;
+        }
+        let bytes = body.bytes.clone();
+        let decode = move || {
+            let (expanded, mut batches) = (
+                compression.map(|it| it.expand(&bytes)).transpose()?,
+                Batches::new(window),
+            );
+            match protocol {
+                Protocol::RemoteWrite => remote_write::decode(&bytes, &mut batches),
+                Protocol::Otlp => otlp::decode(expanded.as_ref().unwrap_or(&bytes), &mut batches),
+            }?;
+            Ok(batches.finish())
+        };
+        let decoded = self
+            .decode_aside(&self.decoder(&stream), true, decode)
+            .await;
+        if decoded
+            .as_ref()
+            .map_or_else(Rejection::is_malformed, |it| it.refused > 0)
+        {
+            self.client.report_rejected_request(stream.id);
+        }
+        let Samples {
+            batches,
+            bytes,
+            refused,
+            why,
+        } = decoded?;
+        body.room.set(body.bytes.len() + bytes).map_err(no_room)?;
+        for columns in batches {
+            let records = Records {
+                stream: stream.id,
+                producer: self.client.unnumbered_producer(),
+                sequence: 0,
+                skipped: 0,
+                batch: RecordBatch::try_new(stream.schema(), columns)
+                    .map_err(Rejection::invalid)?,
+            };
+            self.client.check_room(&stream, &records)?;
+            let submitted = self.client.submit_confirmed(records, false).await?;
+            self.client.settle(vec![submitted]).await.swap_remove(0)?;
+        }
+        Ok((refused, why))
+    }
+}

@@ -1,0 +1,192 @@
+//! Prometheus's metrics in SQL: a stream of samples, and `rate`, `increase` and `histogram_quantile` in FROM.
+//!
+//! Each is only a short way to write ordinary statements and subqueries. `docs/metrics.md` describes them.
+
+use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
+
+use crate::bind::Binder;
+use crate::syntax::quoted;
+use crate::{SqlError, Type, Value, syntax, tokens};
+
+/// The view of samples drops old ones in this many steps for each window.
+const STEPS: i64 = 12;
+
+/// The statements for a view of samples that keeps `micros`, and for the stream that it reads, which comes first.
+/// They say IF NOT EXISTS so that a dump of every definition can be run again.
+pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
+    let sent = format!("{name}_sent");
+    let (view, stream, step) = (quoted(name), quoted(&sent), micros / STEPS);
+    let create_stream = format!(
+        "CREATE STREAM IF NOT EXISTS {stream} (ts TIMESTAMPTZ NOT NULL, name TEXT NOT NULL, labels TEXT NOT NULL, \
+         value DOUBLE PRECISION) WITH (retention = '{} seconds')",
+        micros / 500_000
+    );
+    let create_view = format!(
+        "CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS SELECT ts, name, labels::jsonb AS labels, max(value) AS value \
+         FROM {stream} WHERE ts >= date_bin('{} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{} seconds' \
+         GROUP BY ts, name, {stream}.labels",
+        (step / 1_000_000).max(1),
+        micros / 1_000_000
+    );
+    [(sent, create_stream), (name.into(), create_view)]
+}
+
+/// The window that `CREATE STREAM ... WITH (metrics = ...)` asks for, if it has that option.
+pub(crate) fn window(
+    options: &[ast::SqlOption],
+    has_columns: bool,
+) -> Result<Option<i64>, SqlError> {
+    let value = options.iter().find_map(|option| match option {
+        ast::SqlOption::KeyValue { key, value } if syntax::name(key) == "metrics" => Some(value),
+        _ => None,
+    });
+    let invalid = |why| Err(SqlError::new("22023", why));
+    match value
+        .map(|it| Binder::duration(it, "metrics"))
+        .transpose()?
+    {
+        None => Ok(None),
+        _ if has_columns || options.len() > 1 => {
+            invalid("a stream of metrics takes no columns and no other option")
+        }
+        Some(Value::Int(micros @ 10_000_000..)) => Ok(Some(micros)),
+        Some(_) => invalid("metrics must be a window of at least 10 seconds"),
+    }
+}
+
+/// The subquery that `factor` stands for, if it is one of these functions.
+pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
+    let TableFactor::Table {
+        name,
+        args: Some(args),
+        alias,
+        with_ordinality: false,
+        ..
+    } = factor
+    else {
+        return Ok(None);
+    };
+    let function = syntax::relation_name(name).unwrap_or_default();
+    let more = match function.as_str() {
+        _ if !syntax::is_plain_table(factor) => return Ok(None),
+        "rate" | "increase" => "",
+        "histogram_quantile" => ", a quantile from 0 to 1, and perhaps the labels to group by",
+        _ => return Ok(None),
+    };
+    let misused = || {
+        let usage =
+            format!("{function} takes a relation of samples, a metric's name, an interval{more}");
+        SqlError::new("42883", usage)
+    };
+    let args = args.args.iter().map(|arg| match arg {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+        _ => Err(misused()),
+    });
+    let args: Vec<_> = args.collect::<Result<_, _>>()?;
+    let [
+        samples @ (ast::Expr::Identifier(_) | ast::Expr::CompoundIdentifier(_)),
+        metric,
+        range,
+        rest @ ..,
+    ] = &args[..]
+    else {
+        return Err(misused());
+    };
+    let text = |written| match Binder::constant(written, Type::Text, &function)? {
+        Value::Text(text) => Ok(text),
+        _ => Err(misused()),
+    };
+    let seconds = match Binder::constant(range, Type::Interval, &function)? {
+        Value::Interval(it) if it.months == 0 && it.span() > 0 => it.span() as f64 / 1e6,
+        _ => return Err(misused()),
+    };
+    let metric = text(metric)?;
+    let growth = |divisor| growth(samples, &metric, seconds, divisor);
+    let sql = match (function.as_str(), rest) {
+        ("rate", []) => growth(seconds),
+        ("increase", []) => growth(1.0),
+        ("histogram_quantile", [quantile, labels @ ..]) => {
+            let Value::Double(quantile @ 0.0..=1.0) =
+                Binder::constant(quantile, Type::Double, &function)?
+            else {
+                return Err(misused());
+            };
+            let labels: Vec<_> = labels.iter().map(|it| text(it)).collect::<Result<_, _>>()?;
+            interpolation(
+                &growth(1.0),
+                quantile,
+                &Vec::from_iter(labels.iter().map(|it| &**it)),
+            )
+        }
+        _ => return Err(misused()),
+    };
+    let own = TableAlias {
+        explicit: true,
+        name: quoted(&function),
+        columns: Vec::new(),
+        at: None,
+    };
+    Ok(Some(TableFactor::Derived {
+        lateral: false,
+        subquery: Box::new(tokens::query(&sql)?),
+        alias: Some(alias.clone().unwrap_or(own)),
+        sample: None,
+    }))
+}
+
+fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Each counter's labels, and its growth in the last `seconds` over `divisor`. A fall is a reset to zero.
+///
+/// As in Prometheus, the growth between the first and the last sample is stretched over the whole range if they lie
+/// near its ends, and otherwise by one interval. Only their distance from each other is known, since a view cannot
+/// compute with the clock.
+fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> String {
+    let metric = literal(metric);
+    format!(
+        "SELECT series::jsonb AS labels, growth / {divisor}::float8 * CASE WHEN sampled * (1 + 2.2::float8 / steps) >= {seconds} \
+             THEN {seconds}::float8 / sampled ELSE 1 + 1::float8 / steps END AS value \
+         FROM (SELECT series, count(*) AS steps, sum(extract(epoch FROM ts - earlier_ts)::float8) AS sampled, \
+                 sum(CASE WHEN value < earlier THEN value ELSE value - earlier END) AS growth \
+             FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
+                 FROM (SELECT labels::text AS series, ts, value FROM {samples} \
+                     WHERE name = {metric} AND value IS NOT NULL AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
+                 WINDOW w AS (PARTITION BY series ORDER BY ts)) AS pairs \
+             WHERE earlier_ts < ts GROUP BY series) AS counters"
+    )
+}
+
+/// A column for each of `labels`, and the quantile of the buckets that have those labels, as Prometheus finds it.
+fn interpolation(buckets: &str, quantile: f64, labels: &[&str]) -> String {
+    let list = |item: &dyn Fn(usize, &str) -> String| {
+        String::from_iter(
+            labels
+                .iter()
+                .enumerate()
+                .map(|(at, it)| item(at, it) + ", "),
+        )
+    };
+    let keys = list(&|at, _| format!("key{at}"));
+    let (taken, named) = (
+        list(&|at, it| format!("labels ->> {} AS key{at}", literal(it))),
+        list(&|at, it| format!("key{at} AS {}", quoted(it))),
+    );
+    let by = |words| match keys.strip_suffix(", ") {
+        Some(keys) => format!("{words} {keys}"),
+        None => String::new(),
+    };
+    let (partition, group) = (by("PARTITION BY"), by("GROUP BY"));
+    format!(
+        "SELECT {named}min(CASE WHEN le = 'Infinity' THEN lower_le WHEN lower_le IS NULL AND le <= 0 THEN le \
+             ELSE coalesce(lower_le, 0) + (le - coalesce(lower_le, 0)) * ({quantile}::float8 * total - lower_n) / nullif(n - lower_n, 0) END) AS value \
+         FROM (SELECT {keys}le, n, lag(le) OVER w AS lower_le, coalesce(lag(n) OVER w, 0) AS lower_n, \
+                 max(CASE WHEN le = 'Infinity' THEN n END) OVER ({partition}) AS total \
+             FROM (SELECT {keys}le, sum(value) AS n FROM (SELECT {taken}(labels ->> 'le')::float8 AS le, value FROM ({buckets}) AS series) AS labelled \
+                 WHERE le IS NOT NULL GROUP BY {keys}le) AS summed \
+             WINDOW w AS ({partition} ORDER BY le)) AS bounded \
+         WHERE total > 0 AND n >= {quantile}::float8 * total AND (lower_n < {quantile}::float8 * total OR lower_le IS NULL) \
+         {group} HAVING count(*) > 0"
+    )
+}

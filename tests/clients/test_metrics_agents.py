@@ -1,0 +1,241 @@
+"""A real Prometheus and a real Collector send their samples, and views compute with them as Prometheus does."""
+
+import math
+import struct
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+from pathlib import Path
+from urllib.request import urlopen
+
+import psycopg
+import pyarrow as pa
+import pytest
+
+from support.harness import Cluster, eventually
+from support.on_call import Collector, NodeExporter, Prometheus, Quiet, dropping_answers, job, listening
+from support.secured import Credentials, SecuredCluster
+
+ODD = 'a "b"\\\n é'
+PROTOBUF = {"Content-Type": "application/x-protobuf"}
+
+
+class Service:
+    """Metrics that grow with each scrape, and are reset at the tenth. `gone` ends at the fifth."""
+
+    def __init__(self) -> None:
+        self.scrapes, self.address = 0, ""
+
+    def text(self) -> str:
+        self.scrapes += 1
+        age = self.scrapes if self.scrapes < 10 else self.scrapes - 9
+        lines = ['odd{text="a \\"b\\"\\\\\\n é"} NaN', *(["gone 1"] * (self.scrapes < 5))]
+        for shard in (1, 2, 3):
+            lines.append(f'requests_total{{shard="{shard}"}} {shard * age * age}')
+            for bound, share in [("0.1", 1), ("0.5", 2 + shard), ("2.5", 9), ("+Inf", 10)]:
+                lines.append(f'seconds_bucket{{shard="{shard}",le="{bound}"}} {share * age}')
+        return "\n".join([*lines, *([f"young_total {self.scrapes - 12}"] * (self.scrapes > 12)), ""])
+
+
+@contextmanager
+def service() -> Iterator[Service]:
+    running = Service()
+
+    class Handler(Quiet):
+        def do_GET(self) -> None:
+            self.answer(200, running.text().encode())
+
+    with listening(Handler) as running.address:
+        yield running
+
+
+def sent_past(cluster: Cluster, view: str, seconds: float) -> bool:
+    return cluster.sql(f"SELECT max(ts) > to_timestamp(%s) FROM {view}", [seconds]) == [(True,)]
+
+
+def test_each_sample_of_prometheus_counts_once_though_answers_are_lost(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM written WITH (metrics = '1 hour')")
+    with service() as own, NodeExporter(tmp_path / "node") as node, dropping_answers(cluster) as proxy:
+        jobs, to = {"own": job(own.address), "node": job(node.address)}, {"url": f"{proxy}/v1/streams/written/api/v1/write"}
+        with Prometheus(tmp_path / "prometheus", jobs, remote_write=[to]) as prometheus:
+            eventually(lambda: own.scrapes > 7)
+            until = int(time.time())
+            eventually(lambda: sent_past(cluster, "written", until + 3))
+            expected = [
+                (round(at * 1000), sorted(series["metric"].items()), repr(float(value)))
+                for series in prometheus.ask('{job=~".+"}[1h]', time=until)
+                for at, value in series["values"]
+            ]
+    rows = cluster.sql("SELECT ts, name, labels, value FROM written WHERE ts <= to_timestamp(%s) AND value IS NOT NULL", [until])
+    found = [(round(ts.timestamp() * 1000), sorted({"__name__": name, **labels}.items()), repr(value)) for ts, name, labels, value in rows]
+    assert sorted(found) == sorted(expected) and len(found) > 500
+    assert cluster.sql("SELECT count(*) FROM written_sent WHERE ts <= to_timestamp(%s)", [until])[0][0] >= 2 * len(found)
+    assert cluster.sql("SELECT DISTINCT labels ->> 'text' FROM written WHERE name = 'odd'") == [(ODD,)]
+    assert cluster.sql("SELECT value FROM written WHERE name = 'gone' ORDER BY ts") == [(1,)] * 4 + [(None,)]
+
+
+def test_rates_and_quantiles_agree_with_prometheus_across_a_reset(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM counted WITH (metrics = '1 hour')")
+    hour = "INTERVAL '1 hour'"
+    views = {
+        "rates": f"SELECT labels ->> 'shard' AS shard, value FROM rate(counted, 'requests_total', {hour})",
+        "increases": f"SELECT labels ->> 'shard' AS shard, value FROM increase(counted, 'requests_total', {hour})",
+        "by_shard": f"SELECT * FROM histogram_quantile(counted, 'seconds_bucket', {hour}, 0.45, 'shard')",
+        "highest": f"SELECT * FROM histogram_quantile(counted, 'seconds_bucket', {hour}, 0.99)",
+        "lowest": f"SELECT * FROM histogram_quantile(counted, 'seconds_bucket', {hour}, 0.05)",
+    }
+    for name, query in views.items():
+        cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
+    to = {"url": f"{cluster.http_urls[0]}/v1/streams/counted/api/v1/write"}
+    with service() as own, Prometheus(tmp_path / "prometheus", {"own": job(own.address)}, remote_write=[to]) as prometheus:
+        eventually(lambda: cluster.sql("SELECT count(*) > 3 FROM counted WHERE name = 'young_total'") == [(True,)])
+        with cluster.connect() as connection, connection.transaction():
+            connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+            found = {name: sorted(connection.execute(f"SELECT * FROM {name}")) for name in views}
+            for name, query in views.items():
+                assert [it[-1] for it in sorted(connection.execute(query))] == pytest.approx([it[-1] for it in found[name]])
+            [(last, count)] = connection.execute("SELECT max(ts), count(*) FROM counted WHERE name = 'up'")
+
+        def theirs(query: str) -> list[float]:
+            rows = prometheus.ask(query, time=last.timestamp() + 0.001)
+            return [float(it["value"][1]) for it in sorted(rows, key=lambda it: it["metric"].get("shard", ""))]
+
+        # These series are younger than the range, so the two may differ by the growth of two scrapes.
+        for name, function in [("rates", "rate"), ("increases", "increase")]:
+            assert [it[1] for it in found[name]] == pytest.approx(theirs(f"{function}(requests_total[1h])"), rel=2 / count)
+        for name, quantile, labels in [("by_shard", 0.45, "le, shard"), ("highest", 0.99, "le"), ("lowest", 0.05, "le")]:
+            expected = theirs(f"histogram_quantile({quantile}, sum by ({labels}) (rate(seconds_bucket[1h])))")
+            assert [it[-1] for it in found[name]] == pytest.approx(expected, rel=1e-6)
+
+
+def field(number: int, content: bytes) -> bytes:
+    return bytes([number << 3 | 2]) + varint(len(content)) + content
+
+
+def varint(number: int) -> bytes:
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
+
+
+def series(labels: dict[bytes, bytes], *samples: tuple[float, float], more: bytes = b"") -> bytes:
+    pairs = [field(1, field(1, name) + field(2, value)) for name, value in labels.items()]
+    points = [field(2, b"\x09" + struct.pack("<d", value) + b"\x10" + varint(round(at * 1000))) for at, value in samples]
+    return field(1, b"".join([*pairs, *points, more]))
+
+
+def write(cluster: Cluster, stream: str, request: bytes, **options: object) -> tuple[int, bytes]:
+    body, headers = pa.compress(request, "snappy", asbytes=True), {**PROTOBUF, "Content-Encoding": "snappy"}
+    return cluster.request("POST", f"/v1/streams/{stream}/api/v1/write", body, headers, **options)
+
+
+def test_a_series_that_spans_the_range_has_just_the_rate_of_prometheus(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM spanning WITH (metrics = '1 hour')")
+    cluster.sql("CREATE MATERIALIZED VIEW spanned AS SELECT value FROM rate(spanning, 'n', INTERVAL '10 minutes')")
+    now = int(time.time())
+    request = series({b"__name__": b"n"}, *[(now - 15 * (80 - at), 1000 + at % 60 * at) for at in range(81)])
+    assert write(cluster, "spanning", request)[0] == 204
+    eventually(lambda: cluster.sql("SELECT * FROM spanned"))
+    prometheus = Prometheus(tmp_path / "prometheus", {})
+    prometheus.command.append("--web.enable-remote-write-receiver")
+    with prometheus:
+        urlopen(f"{prometheus.url}/api/v1/write", pa.compress(request, "snappy", asbytes=True)).close()
+        [(value, at)] = cluster.sql("SELECT value, current_version_time() FROM spanned")
+        # Only while the last sample is fresh does the series span the range.
+        expected = prometheus.values("rate(n[10m])", time=at.timestamp())
+        assert [value] == pytest.approx(expected, rel=1e-9 if at.timestamp() < now + 15 else 0.1)
+
+
+def test_remote_write_saves_what_it_can_and_names_the_rest(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM mixed WITH (metrics = '10 minutes')")
+    now, named = time.time(), {b"__name__": b"m"}
+    for count, (bad, words) in enumerate(
+        [
+            (series(named, (now - 700, 1)), b"older than"),
+            (series(named, (now + 9000, 1)), b"future"),
+            (series(named, more=field(4, b"")), b"native histogram"),
+            (series({b"a": b"b"}, (now, 1)), b"no name"),
+            (series({**named, b"a": b"\xff"}, (now, 1)), b"UTF-8"),
+            (series({**named, b"a": b"\0"}, (now, 1)), b"zero byte"),
+        ]
+    ):
+        status, why = write(cluster, "mixed", bad + series(named, (now - count, 1)))
+        assert status == 400 and words in why
+        cluster.await_rows("SELECT count(*) FROM mixed", [(count + 1,)])
+    # Neither the order of labels nor an empty one makes another series.
+    for labels in ({b"a": b"1", b"b": b"2"}, {b"b": b"2", b"c": b"", b"a": b"1"}):
+        assert write(cluster, "mixed", series({b"__name__": b"twice", **labels}, (now, 1)))[0] == 204
+    cluster.await_rows("SELECT count(*) FROM mixed_sent WHERE name = 'twice'", [(2,)])
+    assert cluster.sql("SELECT labels FROM mixed WHERE name = 'twice'") == [({"a": "1", "b": "2"},)]
+    assert write(cluster, "mixed", series(named, (now, 1))[:-1])[0] == 400
+    assert write(cluster, "mixed", series({**named, b"a": b"x" * 60_000}, *[(now, 1)] * 3000))[0] == 413
+    assert write(cluster, "nothing", b"")[0] == 404
+    second = {"Content-Type": "application/x-protobuf;proto=io.prometheus.write.v2.Request"}
+    assert cluster.request("POST", "/v1/streams/mixed/api/v1/write", b"", second)[0] == 415
+
+
+def test_each_sample_of_the_collector_counts_once_and_the_rest_is_named(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM collected WITH (metrics = '1 hour')")
+    at = {"timeUnixNano": str(time.time_ns())}
+    attributes = [("text", {"stringValue": ODD}), ("n", {"intValue": "7"}), ("list", {"arrayValue": {"values": [{"boolValue": True}]}})]
+    cumulative, delta = {"aggregationTemporality": 2}, {"aggregationTemporality": 1}
+    buckets = {"count": "6", "sum": 4.5, "bucketCounts": ["1", "2", "3"], "explicitBounds": [0.5, 1]}
+    metrics = [
+        {"name": "g", "gauge": {"dataPoints": [{**at, "asDouble": "Infinity", "attributes": [{"key": k, "value": v} for k, v in attributes]}]}},
+        {"name": "c", "sum": {**cumulative, "dataPoints": [{**at, "asInt": "-3"}]}},
+        {"name": "stale", "gauge": {"dataPoints": [{**at, "flags": 1}]}},
+        {"name": "h", "histogram": {**cumulative, "dataPoints": [{**at, **buckets}]}},
+        {"name": "s", "summary": {"dataPoints": [{**at, "count": "2", "sum": 3, "quantileValues": [{"quantile": 0.5, "value": 9}]}]}},
+        {"name": "e", "exponentialHistogram": {**cumulative, "dataPoints": [at]}},
+        {"name": "d", "sum": {**delta, "dataPoints": [{**at, "asInt": "1"}]}},
+    ]
+    resource = {"attributes": [{"key": "n", "value": {"stringValue": "mine"}}]}
+    with dropping_answers(cluster) as proxy, Collector(tmp_path / "collector", f"{proxy}/v1/streams/collected") as collector:
+        collector.send({"resourceMetrics": [{"resource": resource, "scopeMetrics": [{"metrics": metrics}]}]})
+        eventually(lambda: "a sample of e" in collector.output() and "exponential histogram" in collector.output())
+        cluster.await_rows("SELECT count(*) FROM collected_sent WHERE name = 'c'", [(2,)])
+        loads = "FROM {} WHERE name = 'system.cpu.load_average.1m' GROUP BY ts"
+        eventually(lambda: (2,) in cluster.sql("SELECT count(*) " + loads.format("collected_sent")))
+    assert cluster.sql("SELECT DISTINCT count(*) " + loads.format("collected")) == [(1,)]
+    mine = {"n": "mine"}
+    assert cluster.sql("SELECT name, labels, value FROM collected WHERE name NOT LIKE 'system.%' ORDER BY 1, 3") == [
+        ("c", mine, -3),
+        ("g", {"text": ODD, "n": "7", "outer_n": "mine", "list": "[true]"}, math.inf),
+        *[("h_bucket", {**mine, "le": le}, count) for le, count in [("0.5", 1), ("1", 3), ("+Inf", 6)]],
+        ("h_count", mine, 6),
+        ("h_sum", mine, 4.5),
+        ("s", {**mine, "quantile": "0.5"}, 9),
+        ("s_count", mine, 2),
+        ("s_sum", mine, 3),
+        ("stale", mine, None),
+    ]
+    status, why = cluster.request("POST", "/v1/streams/collected/v1/metrics", b"{}", {"Content-Type": "application/json"})
+    assert status == 415 and why.startswith(b"\x12") and b"x-protobuf" in why
+
+
+def test_a_sender_needs_the_right_to_produce(tmp_path: Path) -> None:
+    credentials = Credentials(tmp_path / "credentials")
+    credentials.add_user("agent", "--produce", "samples_sent")
+    credentials.add_user("reader", "--read")
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=1) as cluster:
+        cluster.sql("CREATE STREAM samples WITH (metrics = '1 hour')")
+        request = series({b"__name__": b"m"}, (time.time(), 1))
+        for user, status in [(None, 401), ("reader", 403), ("agent", 204)]:
+            assert write(cluster, "samples", request, user=user)[0] == status
+            found, _ = cluster.request("POST", "/v1/streams/samples/v1/metrics", b"", PROTOBUF, user=user)
+            assert found == {204: 200}.get(status, status)
+
+
+@pytest.mark.parametrize(
+    ("statement", "words"),
+    [
+        ("CREATE STREAM bad (k INT) WITH (metrics = '1 hour')", "takes no columns"),
+        ("CREATE STREAM bad WITH (metrics = '1 second')", "at least 10 seconds"),
+        ("CREATE STREAM taken WITH (metrics = '1 hour')", "already exists"),
+        ("SELECT * FROM rate(taken, 'm')", "rate takes a relation"),
+        ("SELECT * FROM histogram_quantile(taken, 'm', INTERVAL '1 minute', 99)", "from 0 to 1"),
+    ],
+)
+def test_misuse_is_refused_by_name(cluster: Cluster, statement: str, words: str) -> None:
+    cluster.sql("CREATE STREAM IF NOT EXISTS taken WITH (metrics = '1 hour')")
+    with pytest.raises(psycopg.Error, match=words):
+        cluster.sql(statement)
