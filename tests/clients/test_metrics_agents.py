@@ -5,7 +5,6 @@ import struct
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -68,7 +67,10 @@ def test_each_sample_of_prometheus_counts_once_though_answers_are_lost(cluster: 
                 for at, value in series["values"]
             ]
     rows = cluster.sql("SELECT ts, name, labels, value FROM written WHERE ts <= to_timestamp(%s) AND value IS NOT NULL", [until])
-    found = [(round(ts.timestamp() * 1000), sorted({"__name__": name, **labels}.items()), repr(value)) for ts, name, labels, value in rows]
+    found = [
+        (round(ts.timestamp() * 1000), sorted({"__name__": name, **labels}.items()), repr(value))
+        for ts, name, labels, value in rows
+    ]
     assert sorted(found) == sorted(expected) and len(found) > 500
     assert cluster.sql("SELECT count(*) FROM written_sent WHERE ts <= to_timestamp(%s)", [until])[0][0] >= 2 * len(found)
     assert cluster.sql("SELECT DISTINCT labels ->> 'text' FROM written WHERE name = 'odd'") == [(ODD,)]
@@ -176,15 +178,27 @@ def test_remote_write_saves_what_it_can_and_names_the_rest(cluster: Cluster) -> 
 def test_each_sample_of_the_collector_counts_once_and_the_rest_is_named(cluster: Cluster, tmp_path: Path) -> None:
     cluster.sql("CREATE STREAM collected WITH (metrics = '1 hour')")
     at = {"timeUnixNano": str(time.time_ns())}
-    attributes = [("text", {"stringValue": ODD}), ("n", {"intValue": "7"}), ("list", {"arrayValue": {"values": [{"boolValue": True}]}})]
+    attributes = [
+        ("text", {"stringValue": ODD}),
+        ("n", {"intValue": "7"}),
+        ("list", {"arrayValue": {"values": [{"boolValue": True}]}}),
+    ]
     cumulative, delta = {"aggregationTemporality": 2}, {"aggregationTemporality": 1}
     buckets = {"count": "6", "sum": 4.5, "bucketCounts": ["1", "2", "3"], "explicitBounds": [0.5, 1]}
     metrics = [
-        {"name": "g", "gauge": {"dataPoints": [{**at, "asDouble": "Infinity", "attributes": [{"key": k, "value": v} for k, v in attributes]}]}},
+        {
+            "name": "g",
+            "gauge": {
+                "dataPoints": [{**at, "asDouble": "Infinity", "attributes": [{"key": k, "value": v} for k, v in attributes]}]
+            },
+        },
         {"name": "c", "sum": {**cumulative, "dataPoints": [{**at, "asInt": "-3"}]}},
         {"name": "stale", "gauge": {"dataPoints": [{**at, "flags": 1}]}},
         {"name": "h", "histogram": {**cumulative, "dataPoints": [{**at, **buckets}]}},
-        {"name": "s", "summary": {"dataPoints": [{**at, "count": "2", "sum": 3, "quantileValues": [{"quantile": 0.5, "value": 9}]}]}},
+        {
+            "name": "s",
+            "summary": {"dataPoints": [{**at, "count": "2", "sum": 3, "quantileValues": [{"quantile": 0.5, "value": 9}]}]},
+        },
         {"name": "e", "exponentialHistogram": {**cumulative, "dataPoints": [at]}},
         {"name": "d", "sum": {**delta, "dataPoints": [{**at, "asInt": "1"}]}},
     ]

@@ -48,10 +48,14 @@ def test_prometheus_has_the_values_of_select_until_the_view_is_suspended(cluster
 
 
 def test_each_type_has_a_value_and_null_has_none(cluster: Cluster) -> None:
-    cluster.sql('CREATE TABLE "9 odd" (id INT PRIMARY KEY, "a b" TEXT, x DOUBLE PRECISION, ok BOOLEAN, at TIMESTAMPTZ, n NUMERIC(5, 2))')
+    cluster.sql(
+        'CREATE TABLE "9 odd" (id INT PRIMARY KEY, "a b" TEXT, x DOUBLE PRECISION, ok BOOLEAN, at TIMESTAMPTZ, n NUMERIC(5, 2))'
+    )
     cluster.sql("""INSERT INTO "9 odd" VALUES (1, 'é', %s, true, '1970-01-01 00:01:00.5Z', 1.5)""", [-math.inf])
     cluster.sql("""INSERT INTO "9 odd" (id, x) VALUES (2, 'NaN')""")
-    first = {f'x9_odd_{name}{{id="1",a_b="é"}} {value}' for name, value in [("x", "-Inf"), ("ok", 1), ("at", 60.5), ("n", "1.50")]}
+    first = {
+        f'x9_odd_{name}{{id="1",a_b="é"}} {value}' for name, value in [("x", "-Inf"), ("ok", 1), ("at", 60.5), ("n", "1.50")]
+    }
     assert samples(cluster, "9%20odd") == first | {'x9_odd_x{id="2"} NaN'}
     assert 'x9_odd_id{a_b="é"} 1' in samples(cluster, "9%20odd?labels=a+b")
 

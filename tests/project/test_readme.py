@@ -13,7 +13,7 @@ from contextlib import ExitStack, contextmanager
 
 import pytest
 
-from support.harness import BINARY, PATIENCE, ROOT, Cluster
+from support.harness import BINARY, PATIENCE, ROOT, Cluster, reserve_port
 
 README = (ROOT / "README.md").read_text()
 TUTORIAL = (ROOT / "docs/tutorial.md").read_text()
@@ -149,3 +149,16 @@ def test_the_tutorial(shell):
                 assert sorted(next_version(subscription)) == sorted(tidy(text))
             else:
                 assert tidy(output) == tidy(text)
+
+
+def test_the_way_from_node_exporter_to_a_page(shell):
+    page = (ROOT / "docs/first-page.md").read_text()
+    for port in set(re.findall(r"127\.0\.0\.1:\d+", page)):
+        page = page.replace(port, f"127.0.0.1:{reserve_port()}")
+    (up,) = INDENTED.findall(FENCED.sub("", page))
+    with shell(up) as cluster:
+        printed(cluster, "http://")
+        # Background jobs ignore Ctrl-C, so they need this if the script fails.
+        with shell("trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + "".join(text for _, text in FENCED.findall(page))) as steps:
+            output, _ = steps.communicate(timeout=2 * PATIENCE)
+    assert steps.returncode == 0 and re.search(r'alertname="HostBusy" host="127.0.0.1:\d+" severity="page" +busy=', output), output

@@ -146,7 +146,9 @@ def test_a_view_that_falls_behind_raises_an_alert(tmp_path: Path, manager: Alert
         assert pages.of(host="a") == ["firing"]
 
 
-def test_a_sink_is_paused_and_altered_beside_a_dead_alertmanager(cluster: Cluster, manager: Alertmanager, pages: Pages, tmp_path: Path) -> None:
+def test_a_sink_is_paused_and_altered_beside_a_dead_alertmanager(
+    cluster: Cluster, manager: Alertmanager, pages: Pages, tmp_path: Path
+) -> None:
     dead = Alertmanager(tmp_path / "dead", pages.address)
     rule = Rule(cluster, f"{dead.url}, {manager.url}/")
     rule.put("a", 9)

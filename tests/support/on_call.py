@@ -94,7 +94,12 @@ class Prometheus(Program):
         super().__init__(directory)
         scrapes = [{"job_name": name, **job} for name, job in jobs.items()]
         self.configure({"global": {"scrape_interval": "1s"}, "scrape_configs": scrapes, **settings})
-        self.command = ["prometheus", "--config.file=config.yml", "--storage.tsdb.path=data", f"--web.listen-address={self.address}"]
+        self.command = [
+            "prometheus",
+            "--config.file=config.yml",
+            "--storage.tsdb.path=data",
+            f"--web.listen-address={self.address}",
+        ]
 
     def ask(self, query: str, **parameters: object) -> list[dict]:
         return self.get("/api/v1/query", query=query, **parameters)["data"]["result"]
@@ -114,7 +119,12 @@ class Alertmanager(Program):
         super().__init__(directory)
         route = {"receiver": "pager", "group_by": ["..."], "group_wait": "0s", "group_interval": "200ms"}
         self.configure({"route": route, "receivers": [{"name": "pager", "webhook_configs": [{"url": f"http://{pager}"}]}]})
-        flags = ["--config.file=config.yml", "--storage.path=data", f"--web.listen-address={self.address}", "--cluster.listen-address="]
+        flags = [
+            "--config.file=config.yml",
+            "--storage.path=data",
+            f"--web.listen-address={self.address}",
+            "--cluster.listen-address=",
+        ]
         self.command = ["prometheus-alertmanager", *flags]
 
     def firing(self, name: str) -> list[dict]:

@@ -96,7 +96,12 @@ async fn deliver(
     };
     let (started, taken, mut stored) = (Instant::now(), Mutex::default(), Stored::default());
     let steps = (1..).zip(changes).map(step).collect();
-    stored.append(stored.journal.records_for(&steps, usize::MAX, 0).unwrap());
+    stored.append(
+        stored
+            .journal
+            .records_for(&steps, usize::MAX, |_| 0)
+            .unwrap(),
+    );
     let receiver = Receiver {
         rule,
         started,
@@ -254,7 +259,12 @@ fn only_rows_that_have_come_and_gone_are_ever_forgotten() {
         let mut rows = Rows::default();
         rows.add(&row.into(), diff);
         let steps = vec![(1, Step::Changes(rows).into())];
-        stored.append(stored.journal.records_for(&steps, usize::MAX, 0).unwrap());
+        stored.append(
+            stored
+                .journal
+                .records_for(&steps, usize::MAX, |_| 0)
+                .unwrap(),
+        );
         stored.append(stored.journal.record_for_refusal("no".into(), 0));
         stored.journal.confirm(1);
     }

@@ -49,7 +49,10 @@ pub async fn get(
     let Query(Parameters { labels }) = Query::try_from_uri(&uri)
         .map_err(|_| Rejection::invalid("expected ?labels=COLUMN,COLUMN or no parameter"))?;
     client.health().map_err(|why| {
-        Rejection::new(StatusCode::SERVICE_UNAVAILABLE, format!("\"{name}\" may be stale: {why}"))
+        Rejection::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            format!("\"{name}\" may be stale: {why}"),
+        )
     })?;
     let read = async {
         let catalog = client.fresh_catalog().await?;
