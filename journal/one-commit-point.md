@@ -40,9 +40,18 @@ What enters still follows from a partition's entries alone, so replays, archives
 - For the same reason, a stage for an id that has not been given out holds no other commit back. The first form did, so a replay of the table that got the id could have judged a commit differently. It was found by reading, and at the same time by an independent tester (a model), who lost a confirmed row with it.
 - The catalog changes a version or two before the rows enter, so reads of those tables wait that long. The simulator showed that a second commit can come during that wait, so a version that is still behind its catalog refuses them. Subscriptions do not, and may see a new table empty first.
 
+## `SERIALIZABLE`
+
+It used to be `REPEATABLE READ` under another name, so two engineers could each see the other on call, and both go off.
+Now each such commit is decided in the control log, and names its version and the streams beneath what it read. The state keeps, for each stream, the version at which the last such commit entered it.
+A commit that missed one is refused. Commits enter in the log's order, so every version is a prefix of one serial order, and transactions that only read need no check.
+
+As in PostgreSQL, only `SERIALIZABLE` writers count. Counting producers would fail every transaction that reads a live view.
+Refusing writes at that level was the simpler option, but it breaks programs that set it by habit. Guards in the partitions would check by key, but a stream has many partitions, and a predicate has no keys.
+
 ## What remains
 
 - A commit that builds a view still has [steps](order-of-a-commit.md), so `order.rs` stays.
 - Records for one stream, or one table without a key or with a version column, are still one entry with no deadline. Landing late, they replace nothing.
 - A gateway that has not noticed its client's hang-up goes on with the commit, as PostgreSQL does. If it stages only after a later write through another gateway, it counts as the later one.
-- `SERIALIZABLE` still does not check rows that were only read.
+- `SERIALIZABLE` checks whole relations, so it fails some transactions that PostgreSQL would not.

@@ -69,15 +69,14 @@ def test_no_read_sees_half_a_transfer(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize("kind", ["TABLE", "STREAM"])
-def test_no_read_finds_a_rebuilt_relation_empty(cluster: Cluster, kind: str) -> None:
+def test_no_read_finds_a_rebuilt_relation_empty_or_gone(cluster: Cluster, kind: str) -> None:
     name = f"renewed_{kind}"
     rebuild = f"DROP {kind} IF EXISTS {name}; CREATE {kind} {name} (k INT); INSERT INTO {name} VALUES (1)"
     cluster.sql(rebuild)
     with ThreadPoolExecutor(1) as pool:
         rebuilding = pool.submit(lambda: [cluster.sql(rebuild) for _ in range(15)])
         while not rebuilding.done():
-            # The table that a read has found may be dropped under it.
-            with suppress(Error):
+            with suppress(errors.SerializationFailure):
                 assert cluster.sql(f"SELECT k FROM {name}") == [(1,)]
         rebuilding.result()
 

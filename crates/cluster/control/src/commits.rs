@@ -4,12 +4,16 @@
 //! log then commits them all, with its definitions, unless their deadline has passed. From the next cut on
 //! it is *entering*: routers append the entries that end its stages, and no cut moves any of its partitions
 //! until they have read them all. So a version has all of its records or none.
+//!
+//! Every SERIALIZABLE transaction that has records commits here, and only if no other has written to what it
+//! read since its version. So they have the effect of running one by one, in the order of this log.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ControlState, Cut};
+use crate::{ControlState, Cut, Version};
 
 /// A transaction whose records are staged.
 #[derive(Clone, Serialize, Deserialize)]
@@ -20,6 +24,18 @@ pub struct Commit {
     pub deadline_micros: i64,
     /// If definitions take effect with it, a cut that precedes its stages.
     pub defined_after: Option<Arc<Cut>>,
+    /// Present if it is SERIALIZABLE.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads: Option<Reads>,
+}
+
+/// What a SERIALIZABLE transaction has read.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Reads {
+    /// The version that it held.
+    pub version: Version,
+    /// The ids of the streams and tables, with those beneath the views.
+    pub streams: BTreeSet<u64>,
 }
 
 /// Names one relation's staged records.
@@ -39,6 +55,9 @@ pub struct Commits {
     /// These wait for a cut, since the leader may have yet to hear of them.
     waiting: Vec<Arc<Commit>>,
     entering: Vec<Arc<Commit>>,
+    /// By a stream's id, the first version that holds the last SERIALIZABLE commit to enter it.
+    #[serde(default)]
+    serialized: Arc<BTreeMap<u64, Version>>,
 }
 
 impl Commits {
@@ -64,8 +83,12 @@ impl Commits {
             .flat_map(|it| &it.stages)
     }
 
-    pub(crate) fn note_entered(&mut self) {
-        self.entering.clear();
+    fn have_outdated(&self, reads: &Reads) -> bool {
+        let mut unseen = (self.serialized.iter())
+            .filter_map(|(stream, version)| (*version > reads.version).then_some(*stream))
+            .chain(serialized_streams(&self.waiting))
+            .chain(serialized_streams(&self.entering));
+        unseen.any(|it| reads.streams.contains(&it))
     }
 
     pub(crate) fn note_cut(&mut self) {
@@ -75,9 +98,44 @@ impl Commits {
     }
 }
 
+fn serialized_streams(commits: &[Arc<Commit>]) -> impl Iterator<Item = u64> {
+    (commits.iter().filter(|it| it.reads.is_some()))
+        .flat_map(|it| &it.stages)
+        .map(|it| it.stream)
+}
+
 impl ControlState {
+    /// Whether one of those streams is gone, or has had a SERIALIZABLE commit that the version lacks.
+    pub fn has_outdated(&self, reads: &Reads) -> bool {
+        let kept = (self.catalog.streams()).filter(|it| reads.streams.contains(&it.id));
+        kept.count() < reads.streams.len() || self.commits.have_outdated(reads)
+    }
+
+    pub(crate) fn note_commits_entered(&mut self) {
+        let (version, entered) = (self.head() + 1, std::mem::take(&mut self.commits.entering));
+        if serialized_streams(&entered).next().is_some() {
+            let kept = BTreeSet::from_iter(self.catalog.streams().map(|it| it.id));
+            let serialized = Arc::make_mut(&mut self.commits.serialized);
+            serialized.extend(serialized_streams(&entered).map(|it| (it, version)));
+            serialized.retain(|it, _| kept.contains(it));
+        }
+    }
+
+    /// Whether these commits may take effect now, one after the other.
+    pub fn may_commit(&self, commits: &[Commit]) -> bool {
+        let mut written = BTreeSet::new();
+        commits.iter().all(|commit| {
+            let is_current = commit.reads.as_ref().is_none_or(|reads| {
+                let is_current = !self.has_outdated(reads) && written.is_disjoint(&reads.streams);
+                written.extend(commit.stages.iter().map(|it| it.stream));
+                is_current
+            });
+            is_current && commit.deadline_micros >= self.clock_micros
+        })
+    }
+
     /// Takes a commit whose definitions have been applied. Streams after `last_id` were created with it.
-    pub(crate) fn commit(&mut self, commit: Commit, last_id: u64) {
+    pub fn commit(&mut self, commit: Commit, last_id: u64) {
         let created = commit.stages.iter().filter(|it| it.stream > last_id);
         for (stage, cut) in created.filter_map(|it| Some((it, commit.defined_after.as_ref()?))) {
             if let Some(birth) = Arc::make_mut(&mut self.births).get_mut(&stage.stream) {

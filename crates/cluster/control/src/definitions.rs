@@ -75,7 +75,7 @@ impl ControlState {
             turn,
             commits,
         } = definitions;
-        if (commits.iter()).any(|it| it.deadline_micros < self.clock_micros) {
+        if !self.may_commit(&commits) {
             return Err(SqlError::new(OUTDATED, "a commit has come too late"));
         }
         let last_id = self.catalog.last_id;

@@ -76,7 +76,7 @@ pub use bases::{Bases, Unchanged};
 pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Extent, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
-pub use commits::{Commit, Commits, StageId};
+pub use commits::{Commit, Commits, Reads, StageId};
 pub use definitions::{Definition, Definitions, OUTDATED};
 pub use deployments::Deployments;
 pub use derived::DerivedRows;

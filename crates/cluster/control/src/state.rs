@@ -447,7 +447,7 @@ impl ControlState {
             Change::LoseView { view, why } => self.drop_cells(view, &why, Event::Fail(why.clone())),
             Change::Lag(view, change) => self.change_lag(view, change),
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
-            Change::CommitsEntered => self.commits.note_entered(),
+            Change::CommitsEntered => self.note_commits_entered(),
             Change::Cut(cut) => self.cut(cut),
             Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
             Change::Messages(version) => self.messages = version,

@@ -82,6 +82,8 @@ impl Client {
                 if !definitions.is_empty() {
                     let mut next = batch.state.clone();
                     (definitions.iter()).try_for_each(|it| next.change_catalog(it.clone()))?;
+                    let last_id = batch.state.catalog.last_id;
+                    (commit.iter()).for_each(|it| next.commit(it.clone(), last_id));
                     submission.begin();
                     batch.state = next;
                     batch.statements.extend(definitions);

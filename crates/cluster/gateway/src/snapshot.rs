@@ -1,12 +1,12 @@
 //! Reads at one fixed version, retrying after faults for as long as a retry can succeed.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use futures::TryFutureExt;
-use skewproof_control::{Version, timing};
+use skewproof_control::{Reads, Version, timing};
 use skewproof_input::{Progress, Tally, TopicSummaries};
-use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError};
+use skewproof_query::{Aggregation, Catalog, Row, Selection, SqlError, View};
 use skewproof_serve::{ReadError, Unavailable, is_export};
 use tokio::time::{Instant, sleep};
 
@@ -31,7 +31,8 @@ pub enum Read<'a> {
 }
 
 impl<'a> Read<'a> {
-    pub(crate) fn rows(self) -> &'a Selection {
+    /// The rows that it is about.
+    pub fn rows(self) -> &'a Selection {
         let (Self::Rows(rows) | Self::Export(rows, _) | Self::Aggregate(Aggregation { rows, .. })) =
             self;
         rows
@@ -82,6 +83,23 @@ impl Snapshot {
     /// The streams and views as they were when the snapshot was taken.
     pub fn catalog(&self) -> Arc<Catalog> {
         self.pin.state.catalog.clone()
+    }
+
+    /// What a transaction depends on if it has read these views at this version.
+    pub fn reads_of<'a>(&'a self, views: impl Iterator<Item = &'a View>) -> Reads {
+        let (catalog, mut met) = (&self.pin.state.catalog, BTreeSet::new());
+        let mut pending = Vec::from_iter(views);
+        while let Some(view) = pending.pop() {
+            for stream in view.streams().filter(|it| met.insert(it.id)) {
+                let source = stream.view().and(catalog.view(&stream.name));
+                pending.extend(source.map(Arc::as_ref));
+            }
+        }
+        let stored = catalog.streams().map(|it| it.id);
+        Reads {
+            version: self.version(),
+            streams: stored.filter(|it| met.contains(it)).collect(),
+        }
     }
 
     /// The rows of `selection` at this version.

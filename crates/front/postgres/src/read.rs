@@ -1,14 +1,17 @@
 //! Runs a query at one version. The shape of its plan decides where: the workers answer a plain read
 //! of one view, and this gateway's engine runs any other plan over the rows that they return.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use futures::future::OptionFuture;
 use skewproof_execute::Held;
-use skewproof_gateway::{Asker, Client, Fetched, Marker, Outlet, Read, Snapshot, Unfinished};
+use skewproof_gateway::{
+    Asker, Client, Fetched, Marker, Outlet, Read, Reads, Snapshot, Unfinished,
+};
 use skewproof_query::plan::{Environment, Query, Source};
-use skewproof_query::{Catalog, Column, Row, SqlError, Stream, Type};
+use skewproof_query::{Catalog, Column, Row, SqlError, Stream, Type, View};
 use skewproof_serve::{has_threshold, is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
@@ -25,6 +28,8 @@ use crate::{ResultSet, pg_catalog, system};
 /// The class of SQLSTATEs that an expression gives for a bad value.
 const DATA_EXCEPTIONS: &str = "22";
 
+type ViewsById = BTreeMap<u64, Arc<View>>;
+
 /// The version that a statement, or a whole transaction, reads.
 ///
 /// It is chosen when first needed. So `SELECT 1` and the tables that describe the cluster still
@@ -37,6 +42,8 @@ pub(crate) struct Reading {
     marker: Arc<OnceCell<Marker>>,
     /// Whether later statements will read the same version.
     held: bool,
+    /// If so, the views that it has read, by id.
+    views_read: Option<Arc<Mutex<ViewsById>>>,
     /// When the statement or the transaction began, by this gateway's clock.
     started: SystemTime,
     /// Present if the transaction has changed anything.
@@ -52,6 +59,7 @@ impl Reading {
             snapshot: Arc::default(),
             marker: Arc::default(),
             held: false,
+            views_read: None,
             started: SystemTime::now(),
             own_writes: None,
             unfinished: None,
@@ -61,6 +69,7 @@ impl Reading {
     pub fn of_transaction(client: &Client) -> Self {
         Self {
             held: true,
+            views_read: Some(Arc::default()),
             ..Self::of_statement(client)
         }
     }
@@ -107,9 +116,12 @@ impl Reading {
         }
     }
 
-    /// Whether `error` says only that a version is gone, and the statement could have any later one.
+    /// Whether `error` says only that a version is gone, or a relation that the statement was bound to, and
+    /// it could have any later version. The commit that dropped the relation may have made another.
     pub fn may_move_on(&self, error: &SqlError) -> bool {
-        error.code == "40001" && !self.held && self.own_writes.is_none() && self.version().is_some()
+        let is_gone = (error.code == "40001" && self.version().is_some())
+            || (error.code == "42P01" && error.message.ends_with("has been dropped"));
+        is_gone && !self.held && self.own_writes.is_none()
     }
 
     /// [A number of a table's records](Snapshot::least_record_count) that every later read of this will hold.
@@ -133,6 +145,25 @@ impl Reading {
     /// Whether it is that of a whole transaction.
     pub fn is_held(&self) -> bool {
         self.held
+    }
+
+    /// What a whole transaction has read so far.
+    pub fn reads(&self) -> Reads {
+        match (self.snapshot.get(), self.views_read()) {
+            (Some(snapshot), Some(views)) => snapshot.reads_of(views.values().map(Arc::as_ref)),
+            _ => Reads::default(),
+        }
+    }
+
+    fn views_read(&self) -> Option<MutexGuard<'_, ViewsById>> {
+        let views = self.views_read.as_ref()?;
+        Some(views.lock().unwrap_or_else(PoisonError::into_inner))
+    }
+
+    fn note_read(&self, view: &Arc<View>) {
+        if let Some(mut views) = self.views_read() {
+            views.entry(view.id).or_insert_with(|| view.clone());
+        }
     }
 
     /// The version, if it has been chosen.
@@ -477,6 +508,7 @@ impl Reading {
             let why = "permission denied: reading a stream takes the right to create views";
             Err(SqlError::new("42501", why))
         } else if self.is_fixed() {
+            self.note_read(&selection.view);
             self.snapshot().await?.records(&selection).await
         } else {
             self.client.records(&selection).await
@@ -484,6 +516,7 @@ impl Reading {
     }
 
     async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        self.note_read(&read.rows().view);
         match self.is_fixed() {
             true => Box::pin(self.snapshot()).await?.poll(read, asker).await,
             false => self.marker().await?.poll(read, asker).await,

@@ -92,7 +92,9 @@ async fn write(
         batches.put(&[0, 1], vec![Value::Int(key as i64), Value::Int(number)])?;
         changes.writer(&draft, stream)?.add(&batches.take()?)?;
     }
-    changes.commit(submission, &mut Turns::default()).await
+    changes
+        .commit(submission, &mut Turns::default(), None)
+        .await
 }
 
 async fn keep_writing(

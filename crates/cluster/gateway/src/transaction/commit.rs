@@ -9,7 +9,7 @@
 //! | one definition | its entry in the control log |
 //! | records for one table in which a key's last put wins | the end of their stage, in their partition |
 //! | records for any other one relation | their entry, since it can replace nothing if it lands late |
-//! | anything more | one entry in the control log, as `joint.rs` says |
+//! | anything more, or records of a SERIALIZABLE transaction | one entry in the control log, as `joint.rs` says |
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -17,13 +17,13 @@ use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::future::{OptionFuture, try_join_all};
-use skewproof_control::timing;
+use skewproof_control::{ControlState, Reads, timing};
 use skewproof_input::{Guard, MAX_RECORDS_BYTES, Producer, Receipt, Records, Refusal, Verdict};
 use skewproof_net::lock;
 use skewproof_query::{Defined, SqlError};
 use tokio::time::{Instant, sleep};
 
-use super::conflicts::Condition;
+use super::conflicts::{Condition, outdated_reads};
 use super::draft::Definition;
 use super::joint::{Joint, note_created};
 use super::order::{Step, in_groups};
@@ -46,6 +46,8 @@ struct Commit<'a> {
     changes: &'a Changes,
     submission: &'a Submission,
     steps_taken: usize,
+    /// Present if it is SERIALIZABLE. Only its first group depends on them.
+    reads: Option<Reads>,
     /// By the ids of their tables.
     conditions: BTreeMap<u64, Condition>,
     turns: &'a mut Turns,
@@ -69,7 +71,14 @@ impl Changes {
     ///
     /// After a [conflict](super::is_conflict), `turns` holds other commits of those rows back, so a lone
     /// statement that is run again at once, with the same `turns`, does not lose to them twice.
-    pub async fn commit(&self, submission: &Submission, turns: &mut Turns) -> Result<(), SqlError> {
+    ///
+    /// A SERIALIZABLE transaction says what it `reads`.
+    pub async fn commit(
+        &self,
+        submission: &Submission,
+        turns: &mut Turns,
+        reads: Option<Reads>,
+    ) -> Result<(), SqlError> {
         if let Some(earlier) = self.unfinished() {
             earlier.until_ended(&self.0.client).await.map_err(unsaved)?;
         }
@@ -98,6 +107,12 @@ impl Changes {
             Box::pin(turns.take(&self.0.client, condition)).await?;
         }
         let mut commit = Commit {
+            reads: reads.filter(|_| {
+                groups
+                    .iter()
+                    .flatten()
+                    .any(|it| matches!(it, Step::Save(_)))
+            }),
             conditions,
             turns,
             in_line,
@@ -107,6 +122,7 @@ impl Changes {
             created: Targets::new(),
             receipt: None,
         };
+        commit.check_reads(&self.0.client.0.control.state())?;
         for group in groups {
             let outcome = Box::pin(commit.take(group)).await;
             outcome.map_err(|error| commit.explain(error))?;
@@ -154,6 +170,14 @@ impl Commit<'_> {
         &self.changes.0.client
     }
 
+    /// The control log has the last word. This only spares the staging, and gives the reason.
+    fn check_reads(&self, state: &ControlState) -> Result<(), SqlError> {
+        match self.reads.as_ref().is_some_and(|it| state.has_outdated(it)) {
+            true => Err(outdated_reads()),
+            false => Ok(()),
+        }
+    }
+
     async fn take(&mut self, group: Vec<Step>) -> Result<(), SqlError> {
         // A cut may hold a later entry of one partition, and lack an earlier one of another.
         self.until_visible().await?;
@@ -183,12 +207,15 @@ impl Commit<'_> {
                     (self.changes).define_and_follow(sql, Some(&targets), self.submission);
                 note_created(&mut self.created, &Box::pin(defining).await?);
             }
-            ([], [(_, part)]) if !last_put_wins(&part.written.stream) => {
+            ([], [(_, part)]) if self.reads.is_none() && !last_put_wins(&part.written.stream) => {
                 Box::pin(self.append(part)).await?
             }
             _ => unbuilt = Box::pin(self.stage_and_decide(&definitions, parts)).await?,
         }
         self.steps_taken += steps;
+        if let Some(reads) = self.reads.as_mut().filter(|_| steps > 0) {
+            reads.streams.clear();
+        }
         for mut defined in unbuilt {
             note_created(&mut self.created, &defined);
             let catalog = self.client().catalog();
@@ -246,7 +273,7 @@ impl Commit<'_> {
             let plan = Joint::plan(changes, (definitions, &self.created), &parts, skipped_ids);
             let (joint, mut staged) = (plan.await?, Vec::new());
             let terms = Terms {
-                is_joint: !definitions.is_empty() || parts.len() > 1,
+                is_joint: !definitions.is_empty() || parts.len() > 1 || self.reads.is_some(),
                 last_id: joint.last_id(),
                 may_wait: bytes > MAX_RECORDS_BYTES || self.steps_taken > 0,
                 allowance: (STAGE_ALLOWANCE + Duration::from_micros(bytes as u64)) * (attempt + 1),
@@ -270,6 +297,7 @@ impl Commit<'_> {
             if let Some(defined) = self.decide(joint, staged, terms).await? {
                 return Ok(defined);
             }
+            self.check_reads(&*client.fresh_state().await.map_err(unsaved)?)?;
         }
         Err(unsaved(unavailable(
             "the commit was overtaken again and again",
@@ -293,7 +321,7 @@ impl Commit<'_> {
             None => {
                 (self
                     .changes
-                    .decide_and_follow(|answer| joint.decide(staged, answer)))
+                    .decide_and_follow(|answer| joint.decide(staged, self.reads.clone(), answer)))
                 .await
             }
         };

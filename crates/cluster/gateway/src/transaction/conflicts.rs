@@ -34,6 +34,12 @@ pub fn is_conflict(error: &SqlError) -> bool {
     error.code == "40001" && error.message.contains(CONFLICT)
 }
 
+/// The error of a SERIALIZABLE transaction whose [reads](skewproof_control::Reads) are outdated.
+pub(super) fn outdated_reads() -> SqlError {
+    let why = format!("{CONFLICT} of a relation that this SERIALIZABLE transaction has read");
+    unsaved(SqlError::new("40001", why))
+}
+
 pub(super) fn conflict(stream: &Stream) -> SqlError {
     unsaved(SqlError::new(
         "40001",

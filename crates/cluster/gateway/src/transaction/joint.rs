@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use skewproof_control::{
     Checked, Command, Commit, ControlState, Cut, Definition as Logged, Definitions, OUTDATED,
-    timing,
+    Reads, timing,
 };
 use skewproof_define::compile;
 use skewproof_query::{Catalog, Defined, SqlError, Stream, TopicStart};
@@ -190,6 +190,7 @@ impl Joint {
     pub async fn decide(
         self,
         mut staged: Vec<Staged>,
+        reads: Option<Reads>,
         mut answer: Answering<Option<Vec<Defined>>>,
     ) {
         staged
@@ -204,6 +205,7 @@ impl Joint {
             stages: stages.clone(),
             deadline_micros,
             defined_after: self.cut.clone(),
+            reads,
         });
         let is_over = |state: &ControlState| !stages.iter().any(|it| state.commits.has(it));
         let control = &client.0.control;
@@ -246,7 +248,7 @@ impl Joint {
             };
         }
         let attempt = |state: &ControlState| {
-            let is_late = (commit.iter()).any(|it| it.deadline_micros < state.clock_micros);
+            let is_late = !state.may_commit(commit.as_slice());
             Ok(match self.compile_all(state)?.filter(|_| !is_late) {
                 Some((logged, defined)) => (logged, commit.clone(), Some(defined)),
                 None => (Vec::new(), None, None),

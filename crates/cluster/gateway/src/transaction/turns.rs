@@ -27,7 +27,7 @@ pub(super) const PAUSE: Duration = Duration::from_millis(10);
 #[derive(Default)]
 pub struct Turns {
     claims: BTreeMap<u64, Turn>,
-    /// Set once the first claim has had its answer.
+    /// Set once the first claim has had its answer, or the statement has lost.
     deadline: Option<Instant>,
     reruns: u32,
 }
@@ -72,6 +72,7 @@ impl Turns {
     /// turn has lost to puts, which do not wait, so it lets other commits pass.
     pub async fn may_rerun(&mut self) -> bool {
         self.reruns += 1;
+        self.deadline.get_or_insert(Instant::now() + MAX_CONTENDING);
         if self.reruns.is_multiple_of(2) {
             self.claims.clear();
             sleep(self.reruns * PAUSE).await;

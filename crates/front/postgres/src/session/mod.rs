@@ -266,13 +266,16 @@ impl Session {
         if self.is_alone() {
             self.implicit.take_if(|it| it.version().is_none());
         }
-        if !changes_rows || !self.is_alone() || self.implicit.is_some() {
+        let is_serializable = self.is_alone() && self.defaults().is_serializable();
+        if !(changes_rows || is_serializable) || !self.is_alone() || self.implicit.is_some() {
             return self.write_once(statement).await;
         }
         let mut turns = Turns::default();
         loop {
+            self.implicit = is_serializable.then(|| self.defaults().reading);
             let outcome = self.write_once(statement).await?;
-            match Box::pin(self.changes().commit(&self.submission, &mut turns)).await {
+            let reads = self.implicit.take().map(|it| it.reads());
+            match Box::pin(self.changes().commit(&self.submission, &mut turns, reads)).await {
                 Err(error) if is_conflict(&error) && turns.may_rerun().await => {
                     self.changes().roll_back()
                 }

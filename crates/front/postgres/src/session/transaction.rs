@@ -6,7 +6,7 @@
 //! COMMIT. Outside BEGIN, one string or one pipeline is an *implicit* transaction, which has changes
 //! but no [`Transaction`].
 
-use skewproof_gateway::Turns;
+use skewproof_gateway::{Reads, Turns};
 use skewproof_query::SqlError;
 use skewproof_serve::Claim;
 use skewproof_sql::ast::{TransactionAccessMode, TransactionMode};
@@ -41,6 +41,10 @@ impl Transaction {
 
     pub(super) fn is_repeatable(&self) -> bool {
         matches!(self.isolation.as_str(), "repeatable read" | "serializable")
+    }
+
+    pub(super) fn is_serializable(&self) -> bool {
+        self.isolation == "serializable"
     }
 
     fn adopt(&mut self, modes: &[TransactionMode]) -> Result<(), SqlError> {
@@ -99,6 +103,7 @@ impl Session {
         asked.adopt(modes)?;
         if (asked.read_only && !usual.read_only)
             || (asked.holds_a_version() && !usual.holds_a_version())
+            || (asked.is_serializable() && !usual.is_serializable())
         {
             return Err(SqlError::new(
                 "25P01",
@@ -108,15 +113,29 @@ impl Session {
         Ok(())
     }
 
+    /// What the transaction has read, explicit or not, if it is SERIALIZABLE.
+    pub(super) fn serializable_reads(&self) -> Option<Reads> {
+        match &self.transaction {
+            Some(it) => it.is_serializable().then(|| it.reading.reads()),
+            None => (self.defaults().is_serializable()).then(|| {
+                self.implicit
+                    .as_ref()
+                    .map(Reading::reads)
+                    .unwrap_or_default()
+            }),
+        }
+    }
+
     /// Runs a COMMIT, and returns its tag. The transaction is over even if that fails.
     pub(super) async fn commit(&mut self) -> Result<&'static str, SqlError> {
+        let reads = self.serializable_reads();
         self.implicit = None;
         if self.transaction.take().is_some_and(|it| it.failed) {
             return Ok(self.roll_back());
         }
         if !self.changes().is_empty() {
             self.changes()
-                .commit(&self.submission, &mut Turns::default())
+                .commit(&self.submission, &mut Turns::default(), reads)
                 .await?;
         }
         self.settings.commit();
