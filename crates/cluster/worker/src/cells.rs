@@ -328,9 +328,8 @@ impl Cells {
                 awaited = partitions.clone().collect();
                 awaiting.push(id);
             }
-            hosted.suits_shadow = hosted.frozen.rows > 0
-                && !hosted.program.view().ranges.is_empty()
-                && !(layout.dependents()).any(|it| it.sources().contains(&hosted.view));
+            hosted.suits_shadow =
+                hosted.frozen.rows > 0 && !hosted.program.view().ranges.is_empty();
             let (rows, bytes) = hosted.receive(cut.clone(), own, awaited, now)?;
             let view = self.views.entry(hosted.view).or_default();
             let upstream = || skewproof_control::Upstream::of(&layout.views[&hosted.view], layout);

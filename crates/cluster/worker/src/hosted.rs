@@ -169,7 +169,7 @@ pub struct Hosted {
     /// `None` if no more of its rows may freeze.
     pub allowance: Option<Allowance>,
     pub shadowing: Shadowing,
-    /// Whether it has a range and frozen rows, and no other view reads its changes. None could follow it to a shadow.
+    /// Whether it has a range and frozen rows.
     pub suits_shadow: bool,
     sampling: Sampling,
     pub task_cost: TaskCost,

@@ -78,8 +78,34 @@ impl Relevance {
         key.has_changed_since(earlier) && !is_harmless
     }
 
+    /// The candidates from a cell to its shadow: the hot ids, and the frozen ones that the two do not have alike.
+    fn candidates_of_succession<'a>(&self, old: Reading<'a>, new: Reading<'a>) -> Vec<Candidate> {
+        let mut ids = Vec::from_iter(0..old.ids().max(new.ids()));
+        ids.extend(old.unshared_ids(new).chain(new.unshared_ids(old)));
+        for side in 1..new.factors() {
+            let changed = new.unshared_rows(side, old);
+            let changed = changed.filter(|(row, was)| self.matters(side, *was, Some(*row)));
+            let gone = old.unshared_rows(side, new);
+            let gone = gone.filter(|(_, now)| now.is_none_or(|it| it.is_empty()));
+            for (reading, rows) in [
+                (new, Vec::from_iter(changed.map(|it| it.0))),
+                (old, Vec::from_iter(gone.map(|it| it.0))),
+            ] {
+                reading.frozen_ids_under(side, &rows, |_, _| true, |_, id| ids.push(id));
+            }
+        }
+        // They come in a few long runs, which this sort merges.
+        ids.sort();
+        ids.dedup();
+        let only_by_root = false;
+        Vec::from_iter(ids.into_iter().map(|id| Candidate { id, only_by_root }))
+    }
+
     /// The candidates between two versions, ascending and once each.
-    pub fn candidates(&self, old: Reading<'_>, new: Reading<'_>) -> Vec<Candidate> {
+    pub fn candidates<'a>(&self, old: Reading<'a>, new: Reading<'a>) -> Vec<Candidate> {
+        if new.succeeds(old) {
+            return self.candidates_of_succession(old, new);
+        }
         let by_root = |id| Candidate {
             id,
             only_by_root: id < FIRST_FROZEN_ID,

@@ -6,13 +6,14 @@
 use skewproof_aggregate::Failure;
 use skewproof_hypercube::{Plan, Spans};
 use skewproof_join::{Cell, Reading, STRIDE};
-use skewproof_query::{Expr, OnError, SqlError, Value};
+use skewproof_query::{Expr, OnError, SqlError};
 
 use crate::candidates::Relevance;
-use crate::page::{Difference, Entry, RESPONSE_BYTES};
+use crate::page::{Difference, RESPONSE_BYTES};
+use crate::pairs::Pair;
 use crate::plain::{Plain, PlainRows};
 use crate::protocol::part_bytes;
-use crate::survey::{Sides, Subject, Survey, Surveyor};
+use crate::survey::{Chunk, Sides, Subject, Survey, Surveyor};
 use crate::{Derivation, Page, Request, Side, Surveys};
 
 /// A page ends once it has had to examine this many chunks, or has compared about [`PAGE_ENTRIES`] entries.
@@ -25,7 +26,7 @@ struct Pass<'a> {
     derivation: &'a Derivation,
     request: &'a Request,
     sides: Sides<'a>,
-    /// Whether some entry has frozen or thawed between the two versions.
+    /// See [`Sides::has_moves`].
     has_moves: bool,
     plain: Option<Plain>,
     /// The size of the page's parts, if it is plain.
@@ -33,7 +34,7 @@ struct Pass<'a> {
     page: Page,
 }
 
-/// An entry's id, and the slice of its group unless that is whole.
+/// An entry's id, and the slice of its group unless that is whole or a shadow has taken over.
 type Wanted = (u32, Option<u32>);
 
 impl Derivation {
@@ -67,11 +68,10 @@ impl Derivation {
         let new = request.new.map(read).transpose()?;
         let is_ordered = old
             .zip(new)
-            .is_none_or(|(old, new)| new.earlier(old.version()).is_some());
+            .is_none_or(|(old, new)| old.version() <= new.version());
         let latest = new.or(old).filter(|_| is_ordered).ok_or_else(gone)?;
         let sides = Sides { old, new, latest };
-        let has_moves =
-            (old.zip(new)).is_some_and(|(old, new)| new.moved_ids(old).next().is_some());
+        let has_moves = sides.has_moves();
         let mut pass = Pass {
             derivation: self,
             request,
@@ -123,25 +123,15 @@ impl Pass<'_> {
 
     /// Works through the page, and returns where the next one starts.
     fn run(&mut self, survey: &mut Survey, surveyor: &Surveyor<'_>) -> Option<u32> {
-        let (request, mut first, mut examined) = (self.request, self.request.first_id, 0);
+        let (mut first, mut examined) = (self.request.first_id, 0);
         while examined < PAGE_CHUNKS && !self.is_full() {
             let (chunk, is_new) = survey.chunk_at(first, surveyor);
             examined += usize::from(is_new);
             self.page.examined += chunk.ids.len() * usize::from(is_new);
-            let found = self
-                .derivation
-                .interest
-                .among(chunk, self.sides, self.has_moves);
-            let found = found
-                .into_iter()
-                .map(|at| (chunk.ids[at as usize], chunk.slices[at as usize]));
-            let is_asked = |(id, slice): &Wanted| {
-                *id >= first && slice.map_or(request.wants_whole, |it| request.slices.has(it))
-            };
-            for stride in Vec::from_iter(found.filter(is_asked)).chunks(STRIDE) {
+            for stride in self.wanted(chunk, first).chunks(STRIDE) {
                 if self.is_full() || (self.page.compared > 0 && (surveyor.is_late)()) {
                     return Some(stride[0].0);
-                } else if let Some(next) = self.compare(stride) {
+                } else if let Some(next) = self.compare(stride, surveyor) {
                     return Some(next);
                 }
             }
@@ -153,16 +143,32 @@ impl Pass<'_> {
         Some(first)
     }
 
+    /// The entries of a chunk that may be asked for, from `first` on.
+    fn wanted(&self, chunk: &Chunk, first: u32) -> Vec<Wanted> {
+        if self.sides.is_succession() {
+            let ids = chunk.ids.iter().filter(|id| **id >= first);
+            return ids.map(|id| (*id, None)).collect();
+        }
+        let found = (self.derivation.interest).among(chunk, self.sides, self.has_moves);
+        let found =
+            (found.into_iter()).map(|at| (chunk.ids[at as usize], chunk.slices[at as usize]));
+        (found.filter(|(id, slice)| *id >= first && self.is_asked(*slice))).collect()
+    }
+
+    fn is_asked(&self, slice: Option<u32>) -> bool {
+        slice.map_or(self.request.wants_whole, |it| self.request.slices.has(it))
+    }
+
     fn is_full(&self) -> bool {
         self.page.compared >= PAGE_ENTRIES
     }
 
     /// Adds the differences of at most a stride of entries. Returns the first for which there is no room.
-    fn compare(&mut self, wanted: &[Wanted]) -> Option<u32> {
+    fn compare(&mut self, wanted: &[Wanted], surveyor: &Surveyor<'_>) -> Option<u32> {
         self.page.compared += wanted.len();
         let is_plain = |(_, slice): &&Wanted| slice.is_none() && self.plain.is_some();
         let (whole, others): (Vec<Wanted>, Vec<Wanted>) = wanted.iter().partition(is_plain);
-        let (mut differences, mut next) = (self.differences(others), None);
+        let (mut differences, mut next) = (self.differences(&others, surveyor), None);
         if let Some((plain, rows)) = self.plain.as_ref().zip(self.page.plain.as_mut()) {
             let has_no_room = |it: &&Difference| {
                 let entry = it.new.as_ref().or(it.old.as_ref());
@@ -181,52 +187,21 @@ impl Pass<'_> {
         next
     }
 
-    fn differences(&self, wanted: Vec<Wanted>) -> Vec<Difference> {
-        let (ids, sides) = (Vec::from_iter(wanted.iter().map(|(id, _)| *id)), self.sides);
-        let entries = self
-            .read(sides.old, &ids)
-            .into_iter()
-            .zip(self.read(sides.new, &ids));
-        let difference = |((id, slice), (old, new)): (Wanted, (Option<Entry>, Option<Entry>))| {
-            // An entry that has frozen or thawed is compared under its new id.
-            let old = match (old, &new) {
-                (Some((key, _)), None)
-                    if self.has_moves && self.find(sides.new, &key).is_some() =>
-                {
-                    return None;
-                }
-                (None, Some((key, _))) if self.has_moves => self.find(sides.old, key),
-                (old, _) => old,
+    fn differences(&self, wanted: &[Wanted], surveyor: &Surveyor<'_>) -> Vec<Difference> {
+        let ids = Vec::from_iter(wanted.iter().map(|(id, _)| *id));
+        let pairs = (self.sides).pairs(&ids, self.has_moves, &|it| self.derivation.reduce(it));
+        let difference = |pair: Pair| {
+            let (id, slice) = match wanted[pair.at] {
+                (id, _) if self.sides.is_succession() => (id, surveyor.slice_of(pair.key())),
+                known => known,
             };
-            (old != new).then_some(Difference {
+            self.is_asked(slice).then_some(Difference {
                 id,
                 slice,
-                old,
-                new,
+                old: pair.old,
+                new: pair.new,
             })
         };
-        wanted
-            .into_iter()
-            .zip(entries)
-            .filter_map(difference)
-            .collect()
-    }
-
-    fn find(&self, reading: Option<Reading<'_>>, key: &[Value]) -> Option<Entry> {
-        let fixed = Vec::from_iter(key.iter().cloned().enumerate());
-        let (ids, _) = reading?.lookup(&fixed, usize::MAX)?;
-        self.read(reading, &ids).pop()?
-    }
-
-    /// The key and the reduced partial of each of these ascending ids that has an entry.
-    fn read(&self, reading: Option<Reading<'_>>, ids: &[u32]) -> Vec<Option<Entry>> {
-        let mut found = vec![None; ids.len()];
-        if let Some(reading) = reading {
-            reading.entries(ids, |entry| {
-                let at = ids.partition_point(|id| *id < entry.id());
-                found[at] = Some((entry.key(), self.derivation.reduce(entry.partial())));
-            });
-        }
-        found
+        pairs.into_iter().filter_map(difference).collect()
     }
 }

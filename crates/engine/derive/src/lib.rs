@@ -33,6 +33,7 @@ mod large_group;
 mod merger;
 mod ordered_group;
 mod page;
+mod pairs;
 mod plain;
 mod protocol;
 mod reach;

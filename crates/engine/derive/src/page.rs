@@ -38,7 +38,7 @@ pub struct Page {
     pub compared: usize,
     /// How many had their root rows examined for this page, and not for an earlier one.
     pub examined: usize,
-    /// In order of id.
+    /// In order of id. Two that have the same one must be in the same answer.
     pub(crate) differences: Vec<Difference>,
     /// If this is set, it has the whole groups instead, and the answer must cover the whole page.
     pub(crate) plain: Option<PlainRows>,
@@ -85,6 +85,7 @@ impl Page {
             .map_or(Ok(()), |rows| rows.finish(&mut changes))?;
         let mut batch = if derivation.is_cheap() { usize::MAX } else { 1 };
         let (mut bytes, mut batched, mut parts) = (0, 0, Vec::new());
+        let mut last_id = None;
         for Difference {
             id,
             slice,
@@ -92,13 +93,14 @@ impl Page {
             new,
         } in self.differences
         {
-            let is_full = batched == batch;
+            let is_full = batched >= batch;
             if is_full {
                 let full = std::mem::replace(&mut changes, Changes::new(derivation));
                 bytes += response.add(full)?;
                 (batch, batched) = (MAX_COSTLY_BATCH.min(2 * batch), 0);
             }
-            if may_end_early
+            if last_id.replace(id) != Some(id)
+                && may_end_early
                 && (bytes + changes.text_bytes() >= RESPONSE_BYTES || (is_full && is_late()))
             {
                 response.next_id = Some(id);

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use skewproof_hypercube::Spans;
 use skewproof_join::{FIRST_FROZEN_ID, FactorRow, Reading, RootRows, STRIDE};
+use skewproof_query::Value;
 use skewproof_sieve::Index;
 
 use crate::candidates::{Candidate, Relevance};
@@ -50,7 +51,7 @@ pub(crate) struct Chunk {
     /// Where the next chunk starts, if there is one.
     pub end: Option<u32>,
     pub ids: Vec<u32>,
-    /// The slice of each entry's group, or `None` if that is whole.
+    /// The slice of each entry's group, or `None` if that is whole. It is empty if a shadow has taken over.
     pub slices: Vec<Option<u32>>,
     /// The positions of those that have a slice.
     pub parts: Vec<u32>,
@@ -63,7 +64,7 @@ pub(crate) struct Chunk {
 pub(crate) struct Sides<'a> {
     pub old: Option<Reading<'a>>,
     pub new: Option<Reading<'a>>,
-    /// The later of the two, which has a root row for every candidate.
+    /// The later of the two, which has a root row for every candidate unless a shadow has taken over.
     pub latest: Reading<'a>,
 }
 
@@ -197,6 +198,10 @@ impl Surveyor<'_> {
                 break;
             }
             let ids = Vec::from_iter(stride.iter().map(|candidate| candidate.id));
+            if self.sides.is_succession() {
+                chunk.ids.extend(self.differing(&ids));
+                continue;
+            }
             self.sides.with_root_rows(&ids, |latest, earlier| {
                 for (at, (candidate, slice)) in
                     stride.iter().zip(self.slices_of(latest)).enumerate()
@@ -214,6 +219,33 @@ impl Surveyor<'_> {
         chunk
     }
 
+    /// Leaves out the hot ids at which nothing differs. After a shadow has taken over, most are like that.
+    fn differing(&self, ids: &[u32]) -> Vec<u32> {
+        let (hot, frozen) = ids.split_at(ids.partition_point(|id| *id < FIRST_FROZEN_ID));
+        // If counts matter, the survey serves dependents that need different aggregates.
+        let reduce = |partial| match self.relevance.aggregates {
+            Some(_) => self.derivation.reduce(partial),
+            None => partial,
+        };
+        let pairs = self.sides.pairs(hot, true, &reduce).into_iter();
+        let mut ids = Vec::from_iter(pairs.map(|it| hot[it.at]).chain(frozen.iter().copied()));
+        ids.dedup();
+        ids
+    }
+
+    /// The slice of the group that has this key, or `None` if that is whole.
+    pub fn slice_of(&self, key: &[Value]) -> Option<u32> {
+        let seed = self.sides.latest.view().seed;
+        self.slice_by(self.spans?, |at| key[at].fingerprint(&seed))
+    }
+
+    /// The same, given the fingerprint of each of the group's keys.
+    fn slice_by(&self, spans: &Spans, fingerprint: impl Fn(usize) -> u64 + Copy) -> Option<u32> {
+        let keys = 0..self.derivation.source.group_keys;
+        (self.derivation.merges_every_group() || spans.of(fingerprint) > 1)
+            .then(|| self.slices.of_group(keys.map(fingerprint)))
+    }
+
     /// The slice of each row's group, or `None` for a whole group.
     fn slices_of(&self, rows: &RootRows<'_>) -> Vec<Option<u32>> {
         let Some(spans) = self.spans else {
@@ -223,10 +255,7 @@ impl Surveyor<'_> {
         for (key, fingerprints) in keys.iter_mut().enumerate() {
             rows.fingerprints(key, fingerprints);
         }
-        let slice = |at: usize| {
-            (self.derivation.merges_every_group() || spans.of(|key| keys[key][at]) > 1)
-                .then(|| self.slices.of_group(keys.iter().map(|key| key[at])))
-        };
+        let slice = |at: usize| self.slice_by(spans, |key| keys[key][at]);
         (0..rows.ids.len()).map(slice).collect()
     }
 }

@@ -15,7 +15,8 @@ pub fn draw(scenario: Scenario, setup: &mut Setup, random: &Random) -> Scenario 
     };
     if scenario == Scenario::FrozenRanges {
         setup.hot_bytes = Some(random.pick(&[1, 1, 2 << 10]));
-        return Expiry;
+        setup.ranges = true;
+        return random.pick(&[Expiry, Expiry, Chains]);
     }
     if scenario != Scenario::Frozen {
         return scenario;
@@ -29,11 +30,11 @@ pub fn draw(scenario: Scenario, setup: &mut Setup, random: &Random) -> Scenario 
 /// Counts the run once a worker reports a segment, and once one reports a step that was taken ahead of time.
 pub fn watch(setup: &Setup, world: &World) {
     if setup.hot_bytes.is_some() {
-        tokio::task::spawn_local(note_freezing(world.clone(), setup.ranges));
+        tokio::task::spawn_local(note_freezing(world.clone(), setup.ranges, setup.chains));
     }
 }
 
-async fn note_freezing(world: World, has_ranges: bool) {
+async fn note_freezing(world: World, has_ranges: bool, has_chains: bool) {
     let gateway = &world.machines_of(Role::Gateway)[0];
     let mut has_frozen = false;
     loop {
@@ -44,6 +45,7 @@ async fn note_freezing(world: World, has_ranges: bool) {
             world.verdict.count("runs with frozen rows", 1);
         }
         if parts.iter().any(|part| part.prepared_steps > 0) {
+            (world.verdict).count("runs with prepared steps in chains", has_chains.into());
             return world.verdict.count("runs with prepared steps", 1);
         }
         if has_frozen && !has_ranges {

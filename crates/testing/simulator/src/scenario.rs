@@ -82,7 +82,7 @@ pub enum Scenario {
     Polling,
     /// Workers freeze and thaw rows all the time, in one of several other scenarios.
     Frozen,
-    /// The same in `expiry`, where cells' shadows then take the ranges' steps ahead of time.
+    /// The same in `expiry`, or in `chains` with ranges, where cells' shadows then take the ranges' steps ahead of time.
     FrozenRanges,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
@@ -552,7 +552,7 @@ fn draw_inputs(scenario: Scenario, setup: &mut Setup, random: &Random) {
             random,
         );
     }
-    if scenario == Scenario::Expiry || (may_expire && random.chance(0.3)) {
+    if scenario == Scenario::Expiry || setup.ranges || (may_expire && random.chance(0.3)) {
         setup.ranges = true;
         setup.inputs = [Input::Stream(random.chance(0.7).then(|| random.millis(1..3000))); 3];
     }

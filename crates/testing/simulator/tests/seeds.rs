@@ -107,6 +107,10 @@ fn promises_hold_while_shadows_take_the_steps_of_ranges() {
     let counts = run(Scenario::FrozenRanges, 0..80);
     assert_covers(&counts, &["migrations", "recoveries"]);
     assert!(counts["runs with prepared steps"] > 25, "{counts:?}");
+    assert!(
+        counts["runs with prepared steps in chains"] > 5,
+        "{counts:?}"
+    );
 }
 
 #[test]

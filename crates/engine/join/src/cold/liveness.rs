@@ -130,6 +130,30 @@ impl Liveness {
             && (self.is_live(position) || later().any(|it| it.1 >> (position % 64) & 1 != 0))
     }
 
+    /// The bits of a stretch of 64 positions at a seal, by which those under `entered` had had their turn.
+    fn stretch_at(&self, stretch: u32, (seal, entered): (u64, u32)) -> u64 {
+        let first = stretch as usize * 64;
+        let now = self.pages[first / PAGE_ROWS].0[first % PAGE_ROWS / 64];
+        let later = self.left.range((stretch, seal + 1)..(stretch + 1, 0));
+        let unentered = u64::MAX.unbounded_shl(entered.saturating_sub(stretch * 64));
+        later.fold(now, |bits, it| bits | it.1) & !unentered
+    }
+
+    /// The rows that are live at a seal, but for those that another cell has at one of its own.
+    pub fn beyond<'a>(
+        &'a self,
+        seal: u64,
+        other: Option<(&'a Self, u64)>,
+    ) -> impl Iterator<Item = u32> {
+        let entered = self.entered_by(seal);
+        let other = other.map(|(other, seal)| (other, (seal, other.entered_by(seal))));
+        (0..entered.div_ceil(64)).flat_map(move |stretch| {
+            let shared = other.map_or(0, |(other, at)| other.stretch_at(stretch, at));
+            let own = self.stretch_at(stretch, (seal, entered));
+            ones(own & !shared).map(move |bit| stretch * 64 + bit)
+        })
+    }
+
     /// The rows that are live at just one of two seals.
     pub fn moved(&self, old: u64, new: u64) -> impl Iterator<Item = u32> {
         let entered = self.entered_by(old)..self.entered_by(new);

@@ -15,7 +15,7 @@ use crate::word::Word;
 pub(crate) struct Segment {
     /// No other segment of the cell has ever had it.
     pub(super) serial: u64,
-    pub(super) file: Arc<dyn SegmentFile>,
+    pub file: Arc<dyn SegmentFile>,
     /// Where its footer is. The file ends there.
     pub(super) footer: Range<u64>,
     /// A row's id is this plus its position. It is a multiple of a page's rows.

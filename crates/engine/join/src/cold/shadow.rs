@@ -10,8 +10,8 @@
 //! in whatever order rows arrive and time passes (see [`crate::expiry`]). So once the real time has reached the
 //! shadow's, it holds what the cell would have. None of its earlier seals is ever readable.
 //!
-//! The cell stays on as its *predecessor* for as long as one of its versions is retained. Ids mean nothing across
-//! the two, so no version of one is [earlier](crate::Reading::earlier) than a version of the other.
+//! The cell stays on as its *predecessor* for as long as one of its versions is retained. Hot ids mean nothing across
+//! the two, so no version of one is [earlier](crate::Reading::earlier) than a version of the other. See `read::succession`.
 
 use std::sync::Arc;
 

@@ -17,10 +17,10 @@ use crate::word::{Boxes, Dictionary, NULL, Word, is_plain};
 
 /// The root factor's segments at one version.
 #[derive(Clone, Copy)]
-struct Frozen<'a> {
+pub(super) struct Frozen<'a> {
     cold: &'a Cold,
-    tier: &'a Tier,
-    seal: u64,
+    pub tier: &'a Tier,
+    pub seal: u64,
 }
 
 /// Copies of some frozen rows of the root factor, with their own boxed values.
@@ -169,7 +169,7 @@ impl Frozen<'_> {
 
 impl<'a> Reading<'a> {
     #[inline]
-    fn frozen(&self) -> Option<Frozen<'a>> {
+    pub(super) fn frozen(&self) -> Option<Frozen<'a>> {
         let (cell, cold) = (self.cell, self.cell.cold.as_deref()?);
         let (tier, seal) = (
             cell.frozen_tier(cell.tables.len())?,

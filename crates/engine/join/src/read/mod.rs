@@ -10,6 +10,7 @@ mod frozen;
 mod heavy;
 mod measure;
 mod rows;
+mod succession;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
