@@ -123,6 +123,11 @@ impl<'a> RoutedRows<'a> {
         self
     }
 
+    /// The numbers of the rows that `cell` is given.
+    pub fn numbers(&self, cell: CellIndex) -> &[u32] {
+        &self.rows[cell]
+    }
+
     /// The encoded rows of `cell`, if it has any.
     pub fn encode(&self, cell: CellIndex) -> Option<Bytes> {
         self.encode_each(std::iter::once(cell)).next()?
@@ -134,7 +139,7 @@ impl<'a> RoutedRows<'a> {
         self.in_pieces(cell, Inputs::encode)
     }
 
-    /// The same in the encoding of checkpoints.
+    /// The same in the encoding of checkpoints. The rows stay in order.
     pub fn save_in_pieces(&self, cell: CellIndex) -> Vec<Bytes> {
         self.in_pieces(cell, Inputs::save)
     }
@@ -159,7 +164,7 @@ impl<'a> RoutedRows<'a> {
             {
                 pieces.push(bytes.into());
             } else {
-                waiting.extend(parts);
+                waiting.extend(parts.rev());
             }
         }
         pieces

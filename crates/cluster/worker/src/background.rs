@@ -268,7 +268,7 @@ impl Background {
         let grid = layout.views.get(&view)?.grid_at(version)?;
         let index = grid.cells.iter().position(|it| it.id == cell)?;
         let (program, pages) = cells.snapshot(cell, version, None)?;
-        let snapshot = CellSnapshot::new(cells.idle(cell)?, pages);
+        let snapshot = CellSnapshot::new(cells.idle(cell)?, pages, version);
         let saver = Saver {
             blobs: self.blobs.clone(),
             pace: self.pace.clone(),

@@ -1,5 +1,7 @@
 //! A dependent follows its source from a cell to the shadow that takes over from it.
 
+#![allow(clippy::unwrap_used, reason = "the helpers are test code")]
+
 use std::ops::ControlFlow;
 use std::sync::Arc;
 

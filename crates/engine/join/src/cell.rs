@@ -50,6 +50,8 @@ pub struct Cell {
     pub(crate) lineage: Lineage,
     /// Whether rows are stored without being joined, because their results were saved too.
     pub(crate) is_attaching: bool,
+    /// The version of the last [`Self::take_writes`].
+    pub(crate) writes_taken_at: Option<u64>,
 }
 
 impl Cell {
@@ -93,6 +95,7 @@ impl Cell {
             reseated: Reseated::default(),
             lineage: Lineage::default(),
             is_attaching: false,
+            writes_taken_at: None,
             program,
         }
     }
@@ -477,7 +480,7 @@ impl Cell {
 }
 
 /// The table that stores an alias's inputs, or any other relation.
-fn table_of<'a>(
+pub(crate) fn table_of<'a>(
     program: &Program,
     tables: &'a mut [Table],
     factors: &'a mut [Factor],

@@ -49,6 +49,7 @@ mod inherited;
 mod inputs;
 mod netting;
 mod page;
+mod patch;
 mod payload;
 mod plan;
 mod product;
@@ -77,6 +78,7 @@ pub use heavy::HeavyPolicy;
 pub use inputs::Inputs;
 pub use netting::Netting;
 pub use page::Page;
+pub use patch::{Kept, Layer, Slots};
 pub use plan::Program;
 pub use project::Projector;
 pub use read::{

@@ -129,13 +129,18 @@ impl Page {
     }
 }
 
+/// The numbers of those of some stored rows that hold something of a relation.
+pub(crate) fn own_rows(relation: &Relation, stored: Batch<'_>) -> Vec<usize> {
+    // A row may be vacant, or exist only for another alias that shares the table.
+    let (place, width) = (relation.place, relation.layout.width());
+    let is_own = |row: &usize| !stored.row(*row).after(place).first(width).is_zero();
+    (0..stored.len()).filter(is_own).collect()
+}
+
 /// Fills empty `columns` with a relation's part of some stored rows.
 fn write(relation: &Relation, stored: Batch<'_>, columns: &mut Columns) {
-    let place = relation.place;
-    // A row may be vacant, or exist only for another alias that shares the table.
-    let width = relation.layout.width();
-    let is_own = |row: &usize| !stored.row(*row).after(place).first(width).is_zero();
-    let rows = Vec::from_iter((0..stored.len()).filter(is_own).map(|row| stored.row(row)));
+    let (place, rows) = (relation.place, own_rows(relation, stored));
+    let rows = Vec::from_iter(rows.into_iter().map(|row| stored.row(row)));
     let places = (0..relation.keys.len()).chain(place.words..);
     for (column, at) in columns.words.iter_mut().zip(places) {
         column.extend(rows.iter().map(|row| row.words[at]));

@@ -19,8 +19,7 @@ use skewproof_join::{Attaching, Cell, Shedding};
 use skewproof_net::Outcome;
 use tokio::time::Instant;
 
-use crate::checkpoint::manifest::PageName;
-use crate::checkpoint::reading::Fetch;
+use crate::checkpoint::reading::{Fetch, Piece};
 use crate::checkpoint::restorer::{Recipients, fetches_of, text};
 use crate::shelf::Segment;
 use crate::{Attached, Base, Manifest, Restorer, WorkerShelf};
@@ -56,17 +55,16 @@ impl Assembly {
     pub fn add_if_frozen(
         &mut self,
         manifest: &Manifest,
-        name: PageName,
-        bytes: &[u8],
+        Piece { name, bytes, .. }: &Piece<'_>,
     ) -> Result<bool, String> {
-        let Some(number) = manifest.pages[&name].segment else {
+        let Some(number) = manifest.pages[name].segment else {
             return Ok(false);
         };
         let address = manifest.segment(number)?;
         let (segment, _) = (self.segments.entry(number))
             .or_insert_with(|| (self.shelf.saved(self.store.clone(), address), address));
         self.cell
-            .add_frozen(name, segment.clone(), bytes)
+            .add_frozen(*name, segment.clone(), bytes)
             .map_err(text)?;
         Ok(true)
     }
@@ -134,14 +132,13 @@ impl Restorer {
         let time = time.ok_or("the time has gone back")?.min(build.time_micros);
         let mut assembly = Assembly::new(self, build, time);
         let (reader, fetches) = (self.reader(), Fetch::all(manifest.addresses(), &()));
-        let reading = reader.visit(&fetches, async |name @ (alias, _), bytes, _, ()| {
-            match assembly.add_if_frozen(manifest, name, &bytes)? {
+        let reading = reader.visit(&fetches, async |piece, _, ()| {
+            match assembly.add_if_frozen(manifest, &piece)? {
                 true => {}
-                false if alias >= view.aliases.len() => {
-                    assembly.cell.add_results(&bytes).map_err(text)?
+                false if piece.name.0 >= view.aliases.len() => {
+                    (assembly.cell.add_results(&piece.bytes, piece.kept)).map_err(text)?
                 }
-                false => (assembly.cell)
-                    .add_inputs(&self.program.read_saved(alias, &bytes).map_err(text)?),
+                false => assembly.cell.add_inputs(&piece.inputs(&self.program)?),
             }
             self.pace.step().await;
             Ok(())

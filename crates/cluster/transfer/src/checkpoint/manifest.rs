@@ -5,6 +5,9 @@
 //! segment, and the segment is an extent of its own. A cell that can be attached has pages of results too, which
 //! are numbered like further aliases.
 //!
+//! A hot page may have patches, each an extent of the same kind in a later checkpoint's pack. In all its extents,
+//! the list is followed by a [`Layer`]. Pages of stored format 26 lack that, and have no patches.
+//!
 //! In stored format 25 a manifest was a blob that named a blob of [`OldPages`] for each page.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -14,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use skewproof_checkpoint::{Blob, Error, Extent, Part, PendingExtent, Store};
 use skewproof_control::{STORED, none_if_absent};
 use skewproof_hypercube::{CellIndex, Plan};
+use skewproof_join::{Layer, Page};
 
 /// A page's alias and its number in the cell.
 pub type PageName = (usize, u32);
@@ -35,20 +39,94 @@ pub struct Manifest<P = Extent> {
     pub(crate) time_micros: Option<i64>,
 }
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct SavedPage<P> {
     pub content: P,
     pub segment: Option<u64>,
+    /// Oldest first. They are stored after all the pages.
+    #[serde(skip, default = "Vec::new")]
+    pub patches: Vec<P>,
+    /// How many slots those replace in all. Only the worker that saved them knows.
+    #[serde(skip)]
+    pub patched_slots: usize,
 }
 
-/// The packs that a manifest refers to, where `None` is its own, and the manifest with their positions.
-type Stored = (Vec<Option<Blob>>, Manifest<(usize, Part)>);
+/// What the extent of a page or a patch holds.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct PageContent {
+    pub strings: Vec<Bytes>,
+    #[serde(deserialize_with = "none_if_absent")]
+    pub layer: Option<Layer>,
+}
+
+/// One extent of a page.
+#[derive(Clone, Copy)]
+pub(crate) struct Listed {
+    pub extent: Extent,
+    pub name: PageName,
+    /// If the page has patches: its first extent, which no other page has, and how many are newer than this one.
+    pub stack: Option<(Extent, usize)>,
+}
+
+/// The position of a pack among a manifest's, and a place there.
+type Address = (usize, Part);
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    /// `None` is the manifest's own.
+    packs: Vec<Option<Blob>>,
+    manifest: Manifest<Address>,
+    #[serde(deserialize_with = "none_if_absent")]
+    patches: Vec<(PageName, Vec<Address>)>,
+}
 
 /// An extent of a manifest that is being written.
 #[derive(Clone)]
 pub(crate) enum Draft {
     Saved(Blob, Part),
     Pending(PendingExtent),
+}
+
+pub(crate) fn name(page: &Page) -> PageName {
+    (page.alias(), page.number())
+}
+
+impl<P> SavedPage<P> {
+    pub fn whole(content: P, segment: Option<u64>) -> Self {
+        Self {
+            content,
+            segment,
+            patches: Vec::new(),
+            patched_slots: 0,
+        }
+    }
+
+    /// The same with other extents, if all can be converted.
+    pub fn map<Q>(&self, convert: impl Fn(&P) -> Option<Q>) -> Option<SavedPage<Q>> {
+        Some(SavedPage {
+            content: convert(&self.content)?,
+            segment: self.segment,
+            patches: Option::from_iter(self.patches.iter().map(convert))?,
+            patched_slots: self.patched_slots,
+        })
+    }
+
+    fn extents(&self) -> impl DoubleEndedIterator<Item = &P> {
+        std::iter::once(&self.content).chain(&self.patches)
+    }
+}
+
+impl SavedPage<Extent> {
+    pub fn listed(&self, name: PageName) -> impl Iterator<Item = Listed> {
+        self.extents()
+            .rev()
+            .zip(0..)
+            .map(move |(extent, newer)| Listed {
+                extent: *extent,
+                name,
+                stack: (!self.patches.is_empty()).then_some((self.content, newer)),
+            })
+    }
 }
 
 impl Draft {
@@ -74,15 +152,12 @@ impl<P> Default for Manifest<P> {
 impl<P> Manifest<P> {
     /// All that it refers to.
     pub fn extents(&self) -> impl Iterator<Item = &P> {
-        let pages = self.pages.values().map(|page| &page.content);
+        let pages = self.pages.values().flat_map(SavedPage::extents);
         pages.chain(self.segments.values())
     }
 
     fn map<Q>(&self, convert: impl Fn(&P) -> Option<Q>) -> Option<Manifest<Q>> {
-        let page = |(name, page): (&PageName, &SavedPage<P>)| {
-            let (content, segment) = (convert(&page.content)?, page.segment);
-            Some((*name, SavedPage { content, segment }))
-        };
+        let page = |(name, page): (&PageName, &SavedPage<P>)| Some((*name, page.map(&convert)?));
         let segment = |(number, extent): (&u64, &P)| Some((*number, convert(extent)?));
         Some(Manifest {
             pages: Option::from_iter(self.pages.iter().map(page))?,
@@ -101,7 +176,14 @@ impl Manifest<Draft> {
             let (pack, part) = draft.place();
             Some((packs.binary_search(&pack).ok()?, part))
         });
-        Extent::encode(&(packs, stored.expect("no pack is sealed meanwhile")))
+        let mut manifest = stored.expect("no pack is sealed meanwhile");
+        let patched = (manifest.pages.iter_mut()).filter(|(_, page)| !page.patches.is_empty());
+        let patches = patched.map(|(name, page)| (*name, std::mem::take(&mut page.patches)));
+        Extent::encode(&Stored {
+            packs,
+            patches: patches.collect(),
+            manifest,
+        })
     }
 
     /// The same with addresses, if all its writers have finished.
@@ -119,8 +201,12 @@ impl Manifest {
         (STORED.decode(self.owner.as_deref().unwrap_or_default())).map_err(|why| why.to_string())
     }
 
-    pub(crate) fn addresses(&self) -> Vec<(Extent, PageName)> {
-        Vec::from_iter(self.pages.iter().map(|(name, page)| (page.content, *name)))
+    pub(crate) fn addresses(&self) -> Vec<Listed> {
+        Vec::from_iter(
+            self.pages
+                .iter()
+                .flat_map(|(name, page)| page.listed(*name)),
+        )
     }
 
     pub(crate) fn segment(&self, number: u64) -> Result<Extent, String> {
@@ -132,18 +218,23 @@ impl Manifest {
     pub async fn read(store: &Store, address: Extent) -> Result<Self, Error> {
         let Some(part) = address.part else {
             let old = store.get::<BTreeMap<PageName, Blob>>(address.blob).await?;
-            let page = |(name, blob): (_, Blob)| {
-                let (content, segment) = (blob.into(), None);
-                (name, SavedPage { content, segment })
-            };
+            let page = |(name, blob): (_, Blob)| (name, SavedPage::whole(blob.into(), None));
             return Ok(Self {
                 pages: old.into_iter().map(page).collect(),
                 ..Self::default()
             });
         };
         let bytes = store.get_parts(address.blob, &[part]).await?.concat();
-        let (packs, stored): Stored = Extent::decode(&bytes).map_err(Error::Damaged)?;
-        let manifest = stored.map(|(pack, part)| {
+        let Stored {
+            packs,
+            mut manifest,
+            patches,
+        } = Extent::decode(&bytes).map_err(Error::Damaged)?;
+        for (name, patches) in patches {
+            let unlisted = || Error::Damaged("a manifest has patches of no page".into());
+            manifest.pages.get_mut(&name).ok_or_else(unlisted)?.patches = patches;
+        }
+        let manifest = manifest.map(|(pack, part)| {
             let (blob, part) = (packs.get(*pack)?.unwrap_or(address.blob), Some(*part));
             Some(Extent { blob, part })
         });

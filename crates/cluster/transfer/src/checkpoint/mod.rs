@@ -7,3 +7,4 @@ pub mod moved;
 mod reading;
 pub mod restorer;
 pub mod saver;
+mod sorting;

@@ -84,11 +84,11 @@ impl Restorer {
         // A plan has only the values' fingerprints. A few hot rows tell the cell what to seek in its segments.
         let (mut assembly, mut seen) = (Assembly::new(self, attached, i64::MIN), BTreeSet::new());
         let (reader, fetches) = (self.reader(), Fetch::all(manifest.addresses(), &()));
-        let searching = reader.visit(&fetches, async |name, bytes, _, ()| {
-            if assembly.add_if_frozen(manifest, name, &bytes)? {
+        let searching = reader.visit(&fetches, async |piece, _, ()| {
+            if assembly.add_if_frozen(manifest, &piece)? {
                 return Ok(());
             }
-            let inputs = program.read_saved(name.0, &bytes).map_err(text)?;
+            let inputs = piece.inputs(&program)?;
             let values = moved.among(&inputs);
             if values.is_empty() {
                 self.pace.step().await;

@@ -1,14 +1,19 @@
 //! Fetches saved pages from the store for one source of a build, in few requests and a little ahead of their use.
+//!
+//! Packs are read newest first. So a page's patches come before the rows that they replace, which are left out.
 
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 use skewproof_checkpoint::{Error, Extent, Store};
 use skewproof_control::GridId;
-use skewproof_join::{MemoryShelf, SegmentFile, Shelf};
+use skewproof_join::{Inputs, Kept, MemoryShelf, Program, SegmentFile, Shelf, Slots};
 
-use crate::checkpoint::manifest::{OldPages, PageName};
+use crate::checkpoint::manifest::{Listed, OldPages, PageContent, PageName};
+use crate::checkpoint::restorer::text;
 use crate::{Blobs, Manifest};
 
 /// Pages are fetched in runs of about this size, and so many runs at once.
@@ -16,7 +21,39 @@ const RUN_BYTES: u64 = 4 << 20;
 pub(super) const READ_AHEAD: usize = 4;
 
 /// Some pages in one pack, in its order.
-type Run = [(Extent, PageName)];
+type Run = [Listed];
+
+/// One of a page's byte strings, and which of its rows count.
+pub(super) struct Piece<'a> {
+    pub name: PageName,
+    pub bytes: Bytes,
+    pub kept: &'a mut Kept,
+}
+
+impl Piece<'_> {
+    /// For a hot page of an alias, which `program` has saved.
+    pub fn inputs(self, program: &Program) -> Result<Inputs, String> {
+        let all = program.read_saved(self.name.0, &self.bytes);
+        all.and_then(|it| it.keeping(self.kept)).map_err(text)
+    }
+}
+
+/// For each page of which only some extents have been read: how many, and the slots that those replace.
+#[derive(Default)]
+struct Stacks(BTreeMap<Extent, (usize, Slots)>);
+
+impl Stacks {
+    fn kept(&mut self, listed: Listed, content: &PageContent) -> Result<Kept, String> {
+        let Some((first, newer)) = listed.stack else {
+            return Ok(Kept::default());
+        };
+        let (read, mut replaced) = self.0.remove(&first).unwrap_or_default();
+        let layer = content.layer.as_ref().filter(|_| read == newer);
+        let kept = (layer.ok_or("a page's patches do not fit it")?).kept(&mut replaced);
+        (self.0).extend((listed.extent != first).then_some((first, (read + 1, replaced))));
+        Ok(kept)
+    }
+}
 
 /// A segment that has been read whole.
 type Fetched = Option<Arc<dyn SegmentFile>>;
@@ -27,14 +64,14 @@ pub(super) struct Reader(pub Blobs, pub (GridId, usize));
 
 /// Some pages that are fetched together, with what their reader must know of them.
 pub(super) struct Fetch<T> {
-    pages: Vec<(Extent, PageName)>,
+    pages: Vec<Listed>,
     segment: Option<Extent>,
     note: T,
 }
 
 impl<T: Clone> Fetch<T> {
-    pub fn all(mut pages: Vec<(Extent, PageName)>, note: &T) -> Vec<Self> {
-        pages.sort_unstable();
+    pub fn all(mut pages: Vec<Listed>, note: &T) -> Vec<Self> {
+        sort(&mut pages);
         let fetch = |run: &Run| Self {
             pages: run.to_vec(),
             segment: None,
@@ -44,8 +81,8 @@ impl<T: Clone> Fetch<T> {
     }
 
     /// Frozen pages, with the whole segment that they refer to.
-    pub fn with_segment(mut pages: Vec<(Extent, PageName)>, segment: Extent, note: T) -> Self {
-        pages.sort_unstable();
+    pub fn with_segment(mut pages: Vec<Listed>, segment: Extent, note: T) -> Self {
+        sort(&mut pages);
         let segment = Some(segment);
         Self {
             pages,
@@ -65,7 +102,7 @@ impl Reader {
     pub async fn visit<T>(
         &self,
         fetches: &[Fetch<T>],
-        mut visit: impl AsyncFnMut(PageName, Bytes, &Fetched, &T) -> Result<(), String>,
+        mut visit: impl AsyncFnMut(Piece<'_>, &Fetched, &T) -> Result<(), String>,
     ) -> Result<(), String> {
         // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
         let (sender, mut arrivals) = tokio::sync::mpsc::channel(READ_AHEAD);
@@ -80,10 +117,14 @@ impl Reader {
             Ok(())
         };
         let visiting = async {
+            let mut stacks = Stacks::default();
             while let Some(arrival) = arrivals.recv().await {
                 let (pages, segment, note) = arrival?;
-                for (name, bytes) in pages {
-                    visit(name, bytes, &segment, note).await?;
+                for (listed, content) in pages {
+                    let (name, kept) = (listed.name, &mut stacks.kept(listed, &content)?);
+                    for bytes in content.strings {
+                        visit(Piece { name, bytes, kept }, &segment, note).await?;
+                    }
                 }
             }
             Ok(())
@@ -95,19 +136,28 @@ impl Reader {
 async fn read<'a, T>(
     store: &Store,
     fetch: &'a Fetch<T>,
-) -> Result<(OldPages, Fetched, &'a T), Error> {
+) -> Result<(Vec<(Listed, PageContent)>, Fetched, &'a T), Error> {
     let strings = try_join_all(runs(&fetch.pages).iter().map(|it| read_run(store, it))).await?;
     let mut segment = None;
     if let Some(Extent { blob, part }) = fetch.segment {
         segment = Some(MemoryShelf.put(store.get_parts(blob, part.as_slice()).await?.concat()));
     }
-    Ok((strings.concat(), segment, &fetch.note))
+    Ok((
+        strings.into_iter().flatten().collect(),
+        segment,
+        &fetch.note,
+    ))
+}
+
+fn sort(pages: &mut Run) {
+    pages.sort_unstable_by_key(|it| (Reverse(it.extent.blob.version), it.extent, it.name));
 }
 
 /// Divides sorted pages into runs. A blob of stored format 25 can only be read whole.
 fn runs(pages: &Run) -> Vec<&Run> {
     let mut bytes = 0;
-    let goes_on = |(last, _): &(Extent, _), (next, _): &(Extent, _)| {
+    let goes_on = |last: &Listed, next: &Listed| {
+        let (last, next) = (last.extent, next.extent);
         bytes += last.part.map_or(0, |_| last.bytes());
         let goes_on = last.blob == next.blob && bytes < RUN_BYTES;
         bytes *= u64::from(goes_on);
@@ -116,24 +166,21 @@ fn runs(pages: &Run) -> Vec<&Run> {
     pages.chunk_by(goes_on).collect()
 }
 
-/// The byte strings that a run's pages consist of.
-async fn read_run(store: &Store, run: &Run) -> Result<OldPages, Error> {
-    let blob = run[0].0.blob;
-    let Some(parts) = Option::<Vec<_>>::from_iter(run.iter().map(|(extent, _)| extent.part)) else {
+/// What a run's extents hold.
+async fn read_run(store: &Store, run: &Run) -> Result<Vec<(Listed, PageContent)>, Error> {
+    let blob = run[0].extent.blob;
+    let Some(parts) = Option::<Vec<_>>::from_iter(run.iter().map(|it| it.extent.part)) else {
         // The blob's other pages have since been rewritten, or are not needed.
-        let mut pages = store.get::<OldPages>(blob).await?;
-        pages.retain(|(name, _)| run.iter().any(|(_, wanted)| wanted == name));
-        return match (run.iter()).all(|(_, wanted)| pages.iter().any(|(name, _)| wanted == name)) {
-            true => Ok(pages),
-            false => Err(Error::Damaged(
-                "a blob lacks pages that its manifest lists".into(),
-            )),
+        let pages = store.get::<OldPages>(blob).await?;
+        let content = |listed: &Listed| {
+            let own = pages.iter().filter(|(name, _)| *name == listed.name);
+            let (strings, layer) = (Vec::from_iter(own.map(|it| it.1.clone())), None);
+            (!strings.is_empty()).then_some((*listed, PageContent { strings, layer }))
         };
+        return Option::from_iter(run.iter().map(content))
+            .ok_or_else(|| Error::Damaged("a blob lacks pages that its manifest lists".into()));
     };
-    let mut pages = Vec::new();
-    for ((_, name), content) in run.iter().zip(store.get_parts(blob, &parts).await?) {
-        let strings: Vec<Bytes> = Extent::decode(&content).map_err(Error::Damaged)?;
-        pages.extend(strings.into_iter().map(|bytes| (*name, bytes)));
-    }
-    Ok(pages)
+    let contents = run.iter().zip(store.get_parts(blob, &parts).await?);
+    let decoded = contents.map(|(listed, bytes)| Ok((*listed, Extent::decode(&bytes)?)));
+    Result::from_iter(decoded).map_err(Error::Damaged)
 }

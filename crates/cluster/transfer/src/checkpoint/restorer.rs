@@ -145,14 +145,15 @@ impl Restorer {
         recipients: &Recipients,
     ) -> Result<(), String> {
         let (reader, saver) = (self.reader(), self.saver());
-        let carrying = reader.visit(fetches, async |(alias, _), bytes, segment, owned| {
+        let carrying = reader.visit(fetches, async |piece, segment, owned| {
             let inputs = match segment {
                 Some(file) => {
-                    (saver.frozen_page(alias, file.clone(), &bytes)).map(|it| it.inputs())
+                    let page = saver.frozen_page(piece.name.0, file.clone(), &piece.bytes);
+                    page.map_err(text)?.inputs()
                 }
-                None => saver.read_saved(alias, &bytes),
+                None => piece.inputs(&saver)?,
             };
-            self.carry(inputs.map_err(text)?, (owned, recipients)).await
+            self.carry(inputs, (owned, recipients)).await
         });
         carrying.await
     }
@@ -203,7 +204,7 @@ impl Restorer {
 pub(super) fn fetches_of(manifest: &Manifest, owned: &Owned) -> Result<Vec<Fetch<Owned>>, String> {
     let (mut by_segment, mut fetches) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
     for (name, page) in &manifest.pages {
-        (by_segment.entry(page.segment).or_default()).push((page.content, *name));
+        (by_segment.entry(page.segment).or_default()).extend(page.listed(*name));
     }
     for (segment, pages) in by_segment {
         match segment {

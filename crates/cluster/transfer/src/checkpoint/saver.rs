@@ -4,7 +4,7 @@
 //! checkpoint therefore holds each row once. But a cell with frozen rows saves its copies and its results too, so
 //! that it can be attached (see `attacher.rs`).
 //!
-//! A page is written if it has changed since the cell's base, or if the pack that holds it is being emptied.
+//! A page is written or patched if it has changed since the cell's base, or if a pack that holds it is being emptied.
 //! A cell that has no such page writes nothing, and reports its old manifest. A frozen page is only a
 //! reference to its segment, which is written once.
 //!
@@ -17,11 +17,12 @@ use std::time::Duration;
 
 use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
 use skewproof_control::{Blob, CellId, STORED, Version};
-use skewproof_hypercube::{CellIndex, Plan};
-use skewproof_join::{Cell, Page, Program, join_graph};
+use skewproof_hypercube::{CellIndex, Plan, Transfer};
+use skewproof_join::{Cell, Page, Program, Slots, join_graph};
 use tokio::time::{Instant, sleep_until};
 
-use crate::checkpoint::manifest::{Draft, PageName, SavedPage};
+use crate::checkpoint::manifest::{Draft, PageContent, SavedPage, name};
+use crate::checkpoint::sorting::{Sorted, Writing};
 use crate::shelf::Segment;
 use crate::{Blobs, Manifest, Pace, Routable, RoutedRows, owned_by};
 
@@ -36,8 +37,8 @@ pub struct Base {
     pub version: Version,
     /// Where its manifest is. If nothing had changed, that dates from an earlier version.
     pub address: Extent,
-    manifest: Arc<Manifest>,
-    claim: Arc<Claim>,
+    pub(super) manifest: Arc<Manifest>,
+    pub(super) claim: Arc<Claim>,
 }
 
 impl Base {
@@ -71,73 +72,26 @@ impl Base {
 
 /// All that a checkpoint needs of a cell.
 pub struct CellSnapshot {
-    pages: Vec<Page>,
+    /// Each with its slots that have been written since that version, if it can be patched.
+    pub(super) pages: Vec<(Page, Option<Slots>)>,
+    pub(super) written_since: Option<Version>,
     /// The cell's time, if it can be attached.
-    time_micros: Option<i64>,
+    pub(super) time_micros: Option<i64>,
 }
 
 impl CellSnapshot {
-    /// `pages` are a snapshot that has just been taken of `cell`.
-    pub fn new(cell: &mut Cell, mut pages: Vec<Page>) -> Self {
+    /// `pages` are a snapshot that has just been taken of `cell`, at `version`.
+    pub fn new(cell: &mut Cell, mut pages: Vec<Page>, version: Version) -> Self {
         let results = cell.snapshot_results();
         let time_micros = results.as_ref().map(|_| cell.time_micros());
+        // Rows from other views are not saved, because a snapshot of those views replaces them.
+        pages.retain(|page| !cell.program().view().aliases[page.alias()].stream.is_signed);
         pages.extend(results.into_iter().flatten());
-        Self { pages, time_micros }
-    }
-}
-
-/// The work of one save.
-#[derive(Default)]
-struct Sorted {
-    /// The pages that stay where they are.
-    draft: Manifest<Draft>,
-    changed: Vec<Page>,
-    /// The unchanged pages that must leave their packs.
-    moved: Vec<Page>,
-    /// The segments that the store lacks, or that must leave their packs.
-    segments: BTreeMap<u64, Arc<Segment>>,
-}
-
-impl Sorted {
-    fn new(snapshot: CellSnapshot, base: Option<&Base>, sparse: &BTreeSet<Blob>) -> Self {
-        let mut sorted = Self::default();
-        sorted.draft.time_micros = snapshot.time_micros;
-        let has_like_pages = |base: &&Base| {
-            !base.claim.is_empty() && base.is_attachable() == snapshot.time_micros.is_some()
-        };
-        let base_of_pages = base.filter(has_like_pages);
-        for page in snapshot.pages {
-            if let Some(file) = page.segment() {
-                sorted.add_segment(Segment::of(file), base, sparse);
-            }
-            let base = base_of_pages;
-            let Some(base) = base.filter(|base| page.changed_at() <= base.version) else {
-                sorted.changed.push(page);
-                continue;
-            };
-            // An unchanged page that was not saved has no rows that this cell owns.
-            let Some(&SavedPage { content, segment }) = base.manifest.pages.get(&name(&page))
-            else {
-                continue;
-            };
-            match content.part.filter(|_| !sparse.contains(&content.blob)) {
-                Some(part) => {
-                    let content = Draft::Saved(content.blob, part);
-                    (sorted.draft.pages).insert(name(&page), SavedPage { content, segment });
-                }
-                None => sorted.moved.push(page),
-            }
-        }
-        sorted
-    }
-
-    fn add_segment(&mut self, segment: Arc<Segment>, base: Option<&Base>, sparse: &BTreeSet<Blob>) {
-        let saved = base.and_then(|base| base.manifest.segments.get(&segment.number));
-        segment.note_attempt(saved.copied());
-        let saved = saved.filter(|it| !sparse.contains(&it.blob));
-        match saved.and_then(|it| Some(Draft::Saved(it.blob, it.part?))) {
-            Some(saved) => drop(self.draft.segments.insert(segment.number, saved)),
-            None => drop(self.segments.insert(segment.number, segment)),
+        let (written_since, written) = cell.take_writes(&pages, version);
+        Self {
+            pages: pages.into_iter().zip(written).collect(),
+            written_since,
+            time_micros,
         }
     }
 }
@@ -161,37 +115,43 @@ pub struct Saver {
 }
 
 impl Saver {
-    /// Saves a snapshot of the cell. Returns the base for a later attempt.
-    pub async fn save(self, snapshot: CellSnapshot, base: Option<Base>) -> Result<Base, String> {
-        let saved = self.save_changes(snapshot, base).await;
-        let saved = saved.map_err(|why| self.blobs.cannot_write(self.version, &why))?;
-        (self.blobs.pack_usage()).claim(self.cell.0, &saved.claim);
-        Ok(saved)
+    /// Saves a snapshot of the cell. Returns the base for a later attempt. Pages are copied on write while a
+    /// snapshot holds them, so it lets go of most before it returns the future.
+    pub fn save(
+        self,
+        mut snapshot: CellSnapshot,
+        base: Option<Base>,
+    ) -> impl Future<Output = Result<Base, String>> {
+        let graph = join_graph(self.program.view());
+        let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.cell.1];
+        let may_own: Vec<bool> = (0..graph.aliases.len()).map(may_own).collect();
+        snapshot.pages.retain(|(page, _)| {
+            (snapshot.time_micros.is_some() && self.program.is_attached(page.alias()))
+                || may_own[page.alias()]
+        });
+        let sparse = self.blobs.pack_usage().sparse(self.version);
+        let sorted = Sorted::new(snapshot, base.as_ref(), &sparse);
+        async move {
+            let saved = self.save_changes(sorted, base, &sparse).await;
+            let saved = saved.map_err(|why| self.blobs.cannot_write(self.version, &why))?;
+            (self.blobs.pack_usage()).claim(self.cell.0, &saved.claim);
+            Ok(saved)
+        }
     }
 
     async fn save_changes(
         &self,
-        mut snapshot: CellSnapshot,
+        sorted: Sorted,
         base: Option<Base>,
+        sparse: &BTreeSet<Blob>,
     ) -> Result<Base, Unavailable> {
-        // Pages are copied on write while a snapshot holds them, so drop the ones that are not
-        // needed at once.
         let (view, version) = (self.program.view(), self.version);
-        let graph = join_graph(view);
-        let may_own = |alias| self.plan.owners(&graph, alias, &Plan::default(), &[0])[self.cell.1];
-        let may_own: Vec<bool> = (0..graph.aliases.len()).map(may_own).collect();
-        // Rows from other views are not saved, because a snapshot of those views replaces them.
-        snapshot.pages.retain(|page| {
-            (snapshot.time_micros.is_some() && self.program.is_attached(page.alias()))
-                || (may_own[page.alias()] && !view.aliases[page.alias()].stream.is_signed)
-        });
-        let sparse = self.blobs.pack_usage().sparse(version);
         let Sorted {
             mut draft,
             mut changed,
             mut moved,
             segments,
-        } = Sorted::new(snapshot, base.as_ref(), &sparse);
+        } = sorted;
         let has_copies = draft.segments.len() + segments.len() > 0 || draft.time_micros.is_some();
         draft.owner = has_copies.then(|| STORED.encode(&(&*self.plan, self.cell.1)));
         let unchanged = |draft: &Manifest<Draft>| {
@@ -216,11 +176,21 @@ impl Saver {
         };
         let (mut short, mut long) = (writer(Lifetime::Short), writer(Lifetime::Long));
         if !view.ranges.is_empty() {
-            for page in changed.iter_mut().chain(&mut moved) {
+            for (page, _) in (changed.iter_mut().chain(&mut moved)).filter(|it| it.1.is_none()) {
                 page.detach();
                 self.pace.step().await;
             }
         }
+        let patches = changed.iter().filter(|it| it.1.is_some()).count();
+        let (whole, moving) = (changed.len() - patches, moved.len());
+        tracing::debug!(
+            view = view.id,
+            version,
+            whole,
+            patches,
+            moving,
+            "saving pages"
+        );
         let (is_settled, pages) = (changed.is_empty(), changed.len() + moved.len());
         let gap = (short.due() - Instant::now()) / pages.max(1) as u32;
         self.write(changed, gap, &mut short, &mut draft).await?;
@@ -257,10 +227,10 @@ impl Saver {
         })
     }
 
-    /// Encodes one of the pages in each `gap`, and lists those that have rows in `draft`.
+    /// Encodes one of the pages in each `gap`, and lists in `draft` the patches, and the others that have rows.
     async fn write(
         &self,
-        pages: Vec<Page>,
+        pages: Vec<Writing>,
         gap: Duration,
         writer: &mut PackWriter,
         draft: &mut Manifest<Draft>,
@@ -270,43 +240,64 @@ impl Saver {
         while pages.peek().is_some() {
             let own_rows = owned_by(&join_graph(view), &self.plan, self.cell.1);
             let (mut names, mut run, mut bytes) = (Vec::new(), Vec::new(), 0);
-            while let Some(page) = pages.next_if(|_| bytes < RUN_BYTES) {
+            while let Some((page, written)) = pages.next_if(|_| bytes < RUN_BYTES) {
                 if Instant::now() < due {
                     sleep_until(due).await;
                 }
                 self.pace.step().await;
                 due += gap;
-                let (segment, rows) = match page.frozen() {
-                    Some((file, place)) => (Some(Segment::of(file).number), vec![place.into()]),
-                    None if page.alias() >= view.aliases.len() => {
-                        (None, Vec::from_iter(page.save_results().map(Into::into)))
-                    }
-                    None if draft.time_micros.is_some()
-                        && self.program.is_attached(page.alias()) =>
-                    {
-                        (None, RoutedRows::all(&page.inputs()).save_in_pieces(0))
-                    }
-                    None => {
-                        let all = Routable::new(view, page.inputs());
-                        (None, all.hand_over(1, &own_rows).save_in_pieces(0))
-                    }
-                };
-                if !rows.is_empty() {
-                    let content = Extent::encode(&rows);
+                let is_patch = written.is_some();
+                let owned = (draft.time_micros.is_none()
+                    || !self.program.is_attached(page.alias()))
+                .then_some(&own_rows);
+                let content = self.content(&page, written, owned);
+                if is_patch || !content.strings.is_empty() {
+                    let content = Extent::encode(&content);
                     bytes += content.len();
-                    names.push((name(&page), segment));
+                    let segment = page.segment().map(|file| Segment::of(file).number);
+                    names.push((name(&page), segment, is_patch));
                     run.push(content);
                 }
             }
-            for ((name, segment), extent) in names.into_iter().zip(writer.add(run).await?) {
+            for ((name, segment, is_patch), extent) in names.into_iter().zip(writer.add(run).await?)
+            {
                 let content = Draft::Pending(extent);
-                draft.pages.insert(name, SavedPage { content, segment });
+                match draft.pages.get_mut(&name).filter(|_| is_patch) {
+                    Some(saved) => saved.patches.push(content),
+                    None => drop(draft.pages.insert(name, SavedPage::whole(content, segment))),
+                }
             }
         }
         Ok(())
     }
-}
 
-fn name(page: &Page) -> PageName {
-    (page.alias(), page.number())
+    /// What is saved of a page. Of a hot page of an alias, that may be only the rows that are `owned`.
+    fn content(
+        &self,
+        page: &Page,
+        written: Option<Slots>,
+        owned: Option<&Transfer>,
+    ) -> PageContent {
+        let view = self.program.view();
+        let (strings, layer) = match (page.frozen(), owned) {
+            (Some((_, reference)), _) => (vec![reference.into()], None),
+            _ if page.alias() >= view.aliases.len() => {
+                let strings = Vec::from_iter(page.save_results().map(Into::into));
+                (strings, page.layer(written, None))
+            }
+            (None, None) => {
+                let strings = RoutedRows::all(&page.inputs()).save_in_pieces(0);
+                (strings, page.layer(written, None))
+            }
+            (None, Some(owned)) => {
+                let all = Routable::new(view, page.inputs());
+                let own = all.hand_over(1, owned);
+                (
+                    own.save_in_pieces(0),
+                    page.layer(written, Some(own.numbers(0))),
+                )
+            }
+        };
+        PageContent { strings, layer }
+    }
 }

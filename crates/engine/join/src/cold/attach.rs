@@ -22,7 +22,7 @@ use crate::delta::link_facts;
 use crate::page::Content;
 use crate::plan::Home;
 use crate::storage::{STRIDE, Width};
-use crate::{Cell, Inputs, Malformed, Program, SegmentFile, Shelf};
+use crate::{Cell, Inputs, Kept, Malformed, Program, SegmentFile, Shelf};
 
 const UNFIT: Malformed = Malformed("a saved page does not fit its cell");
 
@@ -75,8 +75,8 @@ impl Attaching {
     }
 
     /// Takes what [`Page::save_results`](crate::Page::save_results) wrote.
-    pub fn add_results(&mut self, bytes: &[u8]) -> Result<(), Malformed> {
-        match self.cell.read_results(bytes)? {
+    pub fn add_results(&mut self, bytes: &[u8], kept: &mut Kept) -> Result<(), Malformed> {
+        match self.cell.read_results(bytes, kept)? {
             results if results.is_heavy_key => self.heavy_keys.push(results),
             results => self.cell.store_results(results),
         }

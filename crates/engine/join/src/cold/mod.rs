@@ -87,7 +87,7 @@ use self::layout::{Layout, Role};
 use self::places::Places;
 use self::segment::Segment;
 use crate::Cell;
-use crate::storage::{RowMut, Table, VersionMark};
+use crate::storage::{RowMut, Table, VersionMark, ones};
 
 /// The ids of frozen entries start here, and those of hot ones are below.
 pub const FIRST_FROZEN_ID: u32 = 1 << 31;
@@ -346,12 +346,6 @@ fn partition_point(range: Range<usize>, test: impl Fn(usize) -> bool) -> usize {
         }
     }
     low
-}
-
-/// The places of the bits that are set.
-fn ones(bits: u64) -> impl Iterator<Item = u32> {
-    let rest = std::iter::successors(Some(bits), |it| Some(it & it.wrapping_sub(1)));
-    rest.take_while(|it| *it != 0).map(u64::trailing_zeros)
 }
 
 fn put(out: &mut Vec<u8>, value: &impl Serialize) {

@@ -10,6 +10,7 @@
 //!
 //! Unlike inputs, results can be done without. A build that cannot read them joins the inputs again.
 
+use std::iter::repeat_n;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -21,12 +22,13 @@ use super::footer::{ENCODING, put_table, take_table};
 use super::record::terms_at;
 use super::{put, take};
 use crate::page::Content;
+use crate::patch::retain;
 use crate::plan::{Ledger, Relation};
 use crate::repeats::Repeats;
 use crate::signed::Totals;
 use crate::storage::{Block, STRIDE, Width};
 use crate::word::{Boxes, Word, is_boxed};
-use crate::{Cell, Malformed, Page, saved};
+use crate::{Cell, Kept, Malformed, Page, Slots, saved};
 
 /// Stands for the next of a page's values.
 const BOXED: Word = 1;
@@ -90,21 +92,55 @@ impl Header {
 }
 
 impl ResultsPage {
+    /// Its rows, unless they are a heavy key's.
+    pub fn table_rows(&self) -> Option<&Block> {
+        (!self.is_heavy_key).then_some(&self.rows)
+    }
+
+    /// Its header, and where in a row and how wide its own part is.
+    fn shape(&self) -> (Header, Width, Width) {
+        let (header, width) = Header::new(self.number, &self.relation, self.is_heavy_key);
+        let place = match self.is_heavy_key {
+            true => Width::of_words(self.relation.keys.len()),
+            false => self.relation.place,
+        };
+        (header, place, width)
+    }
+
+    /// The numbers of the rows that hold something.
+    pub fn held_rows(&self) -> Vec<usize> {
+        let (_, place, width) = self.shape();
+        let is_held = |at: &usize| !self.rows.row(*at).after(place).first(width).is_zero();
+        (0..self.rows.batch().len()).filter(is_held).collect()
+    }
+
+    /// Keeps only some rows of a table.
+    pub fn narrow(&mut self, slots: &Slots) {
+        if !self.candidates.is_empty() {
+            let (all, relation) = (std::mem::take(&mut self.candidates), &*self.relation);
+            let words = self.rows.words.iter().skip(terms_at(relation));
+            let (words, mut rest) = (words.step_by(self.rows.width.words), &all[..]);
+            for (slot, _) in (0..)
+                .zip(words)
+                .filter(|it| Totals::names_candidates(*it.1))
+            {
+                let own;
+                (own, rest) = rest.split_at(1 + rest[0] as usize * relation.layout.extremes.len());
+                self.candidates
+                    .extend(own.iter().filter(|_| slots.has(slot)));
+            }
+        }
+        self.rows = slots.of(&self.rows).into();
+    }
+
     /// `None` if it has no rows.
     pub fn save(&self) -> Option<Vec<u8>> {
         let (relation, keys) = (&*self.relation, self.relation.keys.len());
-        let (header, width) = Header::new(self.number, relation, self.is_heavy_key);
-        let place = match self.is_heavy_key {
-            true => Width::of_words(keys),
-            false => relation.place,
-        };
+        let (header, place, width) = self.shape();
         let (mut words, mut rest, mut rows) = (Vec::new(), Rest::default(), 0);
         let (stored, mut candidates) = (self.rows.batch(), self.candidates.iter().copied());
-        for row in (0..stored.len()).map(|at| stored.row(at)) {
+        for row in self.held_rows().into_iter().map(|at| stored.row(at)) {
             let own = row.after(place).first(width);
-            if own.is_zero() {
-                continue;
-            }
             rows += 1;
             words.extend_from_slice(&row.words[..keys]);
             words.extend_from_slice(own.words);
@@ -217,7 +253,11 @@ impl Cell {
     }
 
     /// Reads a saved page, whose checksum has been found right.
-    pub(super) fn read_results(&mut self, bytes: &[u8]) -> Result<Results, Malformed> {
+    pub(super) fn read_results(
+        &mut self,
+        bytes: &[u8],
+        kept: &mut Kept,
+    ) -> Result<Results, Malformed> {
         let padded = [bytes, &[0; PADDING]].concat();
         let bytes = &mut padded.strip_prefix(&[ENCODING]).ok_or(UNFIT)?;
         let header: Header = take(bytes);
@@ -227,7 +267,7 @@ impl Cell {
             return Err(UNFIT);
         }
         let (rest, width): (Rest, _) = (take(bytes), Width::of_words(relation.keys.len()) + width);
-        let (mut words, mut terms, sums) = (take_table(bytes), rest.terms, rest.sums);
+        let (mut words, mut terms, mut sums) = (take_table(bytes), rest.terms, rest.sums);
         let (mut values, mut interned) = (rest.values.iter(), Vec::new());
         visit_values(relation, (&mut words, width.words), &mut terms, |word| {
             if let Some(value) = (*word == BOXED).then(|| values.next()).flatten() {
@@ -237,6 +277,24 @@ impl Cell {
                 *word = interned[(*word - REPEATED) as usize];
             }
         });
+        if let Some(kept) = kept.take(words.len() / width.words)? {
+            if !terms.is_empty() {
+                let counts = words
+                    .chunks_exact(width.words)
+                    .map(|it| it[width.words - 1]);
+                let listed = |count| if count > 1 { count as usize } else { 0 };
+                let of_terms = counts
+                    .zip(&kept)
+                    .flat_map(|(count, kept)| repeat_n(*kept, listed(count)));
+                retain(
+                    &mut terms,
+                    &Vec::from_iter(of_terms),
+                    relation.layout.extremes.len(),
+                );
+            }
+            retain(&mut words, &kept, width.words);
+            retain(&mut sums, &kept, width.sums);
+        }
         Ok(Results {
             relation: header.relation,
             is_heavy_key: header.is_heavy_key,

@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use super::record::NEVER;
 use super::{Attaching, Shelf};
-use crate::{Cell, HeavyPolicy, Malformed, Page, Program};
+use crate::{Cell, HeavyPolicy, Kept, Malformed, Page, Program};
 
 /// The next time at which frozen rows leave a range.
 #[derive(Clone, Copy, Debug)]
@@ -140,7 +140,7 @@ impl Blueprint {
             } else if page.alias() < self.program.inputs.len() {
                 attaching.add_inputs(&page.inputs());
             } else if let Some(bytes) = page.save_results() {
-                attaching.add_results(&bytes)?;
+                attaching.add_results(&bytes, &mut Kept::default())?;
             }
             skewproof_slice::end_step();
         }

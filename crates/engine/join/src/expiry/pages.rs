@@ -31,6 +31,11 @@ enum Keys {
 }
 
 impl Panes {
+    /// What its pages are pages of.
+    pub fn rows_mut(&mut self) -> &mut Rows {
+        &mut self.slots.rows
+    }
+
     /// Each page that has a pane, with its position and a version after which it has not changed.
     /// `table` has the rows that the panes belong to.
     pub fn pages(&mut self, table: &mut Rows, now: i64) -> Vec<(u32, u64, PanePage)> {
@@ -63,15 +68,26 @@ impl PanePage {
         }
     }
 
-    fn live(&self) -> Vec<Row<'_>> {
-        let all = self.panes.batch();
+    pub fn panes(&self) -> &Block {
+        &self.panes
+    }
+
+    /// Keeps only some slots. It must not have been detached.
+    pub fn narrow(&mut self, slots: &crate::Slots) {
+        assert!(matches!(self.keys, Keys::InTable(_)));
+        self.panes = slots.of(&self.panes).into();
+    }
+
+    pub fn live_slots(&self) -> Vec<usize> {
         // A slot that was never used, or whose weights have cancelled, holds only zeros.
         let is_live =
-            |pane: &Row<'_>| expiry_of(pane.words) > self.now && !pane.after(HEADER).is_zero();
-        (0..all.len())
-            .map(|at| all.row(at))
-            .filter(is_live)
-            .collect()
+            |pane: Row<'_>| expiry_of(pane.words) > self.now && !pane.after(HEADER).is_zero();
+        let slots = 0..self.panes.batch().len();
+        slots.filter(|at| is_live(self.panes.row(*at))).collect()
+    }
+
+    fn live(&self) -> Vec<Row<'_>> {
+        Vec::from_iter(self.live_slots().into_iter().map(|at| self.panes.row(at)))
     }
 
     /// The keys of the live panes' rows, by column. A row of input has `keys` columns before its

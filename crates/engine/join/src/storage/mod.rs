@@ -18,7 +18,7 @@ mod undo;
 pub(crate) use block::{Batch, Block, Row, RowMut, Width};
 pub(crate) use chains::{Chain, Chains};
 pub(crate) use factor::{Factor, VersionMark};
-pub(crate) use row_set::RowSet;
+pub(crate) use row_set::{RowSet, ones};
 pub(crate) use rows::{PAGE_ROWS, Rows, UNSEALED};
 pub(crate) use selection_vector::SelectionVector;
 pub(crate) use table::{Table, TableShape};

@@ -57,3 +57,9 @@ impl RowSet {
 fn split(row: u32) -> (usize, u64) {
     ((row / u64::BITS) as usize, 1 << (row % u64::BITS))
 }
+
+/// The places of the bits that are set.
+pub(crate) fn ones(bits: u64) -> impl Iterator<Item = u32> {
+    let rest = std::iter::successors(Some(bits), |it| Some(it & it.wrapping_sub(1)));
+    rest.take_while(|it| *it != 0).map(u64::trailing_zeros)
+}

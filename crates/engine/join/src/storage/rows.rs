@@ -34,6 +34,8 @@ pub(crate) struct Rows {
     pages_given_back: usize,
     /// The last version that changed any page.
     changed_at: u64,
+    /// A bit for each row that has been written since [`Self::note_writes_anew`]. Those beyond it all have been.
+    written: Vec<u64>,
 }
 
 /// Some rows, ready to be written. A loop keeps all of this in registers.
@@ -41,11 +43,14 @@ pub(crate) struct Writer<'a> {
     width: Width,
     words: &'a mut [Vec<Word>],
     sums: &'a mut [Vec<ExactSum>],
+    written: &'a [u64],
 }
 
 impl Writer<'_> {
     #[inline(always)]
     pub fn get(&mut self, row: u32) -> RowMut<'_> {
+        let is_noted = |bits: &u64| bits >> (row % 64) & 1 != 0;
+        debug_assert!(self.written.get(row as usize / 64).is_none_or(is_noted));
         let (page, position) = split(row);
         RowMut {
             words: &mut self.words[page][span(position, self.width.words)],
@@ -196,8 +201,12 @@ impl Rows {
     /// Takes these rows' pages back from any snapshot. No other row may be written.
     #[inline(always)]
     pub fn write(&mut self, rows: impl IntoIterator<Item = u32>) -> Writer<'_> {
-        if self.shared_pages > 0 {
-            for (page, _) in rows.into_iter().map(split) {
+        if self.shared_pages > 0 || !self.written.is_empty() {
+            for row in rows {
+                if let Some(bits) = self.written.get_mut(row as usize / 64) {
+                    *bits |= 1 << (row % 64);
+                }
+                let page = split(row).0;
                 if self.words[page].is_empty() {
                     self.take_back(page);
                 }
@@ -208,13 +217,16 @@ impl Rows {
             width: self.width,
             words: &mut self.words,
             sums: &mut self.sums,
+            written: &self.written,
         }
     }
 
     #[inline(always)]
     pub fn get_mut(&mut self, row: u32) -> RowMut<'_> {
         let (page, position) = split(row);
-        let Writer { width, words, sums } = self.write([row]);
+        let Writer {
+            width, words, sums, ..
+        } = self.write([row]);
         RowMut {
             words: &mut words[page][span(position, width.words)],
             sums: &mut sums[page][span(position, width.sums)],
@@ -247,6 +259,8 @@ impl Rows {
         let before = self.shared[page].replace((Arc::clone(zeros), UNSEALED));
         self.shared_pages += usize::from(before.is_none());
         (self.words[page], self.sums[page]) = Default::default();
+        let written = self.written.chunks_mut(PAGE_ROWS / 64).nth(page);
+        written.unwrap_or_default().fill(u64::MAX);
         self.changed_at = UNSEALED;
     }
 
@@ -264,6 +278,7 @@ impl Rows {
             self.shared_pages -= self.shared.drain(pages..).flatten().count();
             self.words.truncate(pages);
             self.sums.truncate(pages);
+            self.written.truncate(pages * PAGE_ROWS / 64);
             self.len = (pages * PAGE_ROWS) as u32;
         }
     }
@@ -308,6 +323,19 @@ impl Rows {
     /// A version after which a page has not changed, if one is known.
     pub fn changed_at(&self, page: usize) -> Option<u64> {
         Some(self.shared[page].as_ref()?.1)
+    }
+
+    /// Forgets which rows have been written, and notes those that are from now on.
+    pub fn note_writes_anew(&mut self) {
+        self.written.clear();
+        self.written.resize(self.len as usize / 64, 0);
+        self.written.push(u64::MAX << (self.len % 64));
+    }
+
+    /// Endless bits, from a page's first row on.
+    pub fn written_in(&self, page: usize) -> impl Iterator<Item = u64> {
+        let noted = self.written.iter().skip(page * PAGE_ROWS / 64);
+        noted.copied().chain(std::iter::repeat(u64::MAX))
     }
 
     pub fn width(&self) -> Width {

@@ -25,20 +25,27 @@ impl Run {
         let program = Arc::clone(self.cell.program());
         let empty = Cell::with_policy(Arc::clone(&program), self.policy);
         let mut attaching = Attaching::new(empty, Arc::new(MemoryShelf), self.cell.time_micros());
-        let (mut pages, others): (Vec<_>, Vec<_>) =
-            (self.checkpoint.iter()).partition(|((alias, _), _)| program.is_attached(*alias));
+        let (mut pages, others): (Vec<_>, Vec<_>) = (crate::saved_pages(&self.checkpoint)
+            .into_iter())
+        .partition(|(page, _)| program.is_attached(page.alias()));
         pages.shuffle(&mut self.rng);
-        for (&name, page) in pages {
+        for (page, mut kept) in pages {
+            let name = (page.alias(), page.number());
             if let Some((file, reference)) = page.frozen() {
                 (attaching.add_frozen(name, file, &reference)).expect("its own reference");
             } else if page.alias() < self.view.aliases.len() {
-                attaching.add_inputs(&page.inputs());
+                attaching.add_inputs(&page.inputs().keeping(&mut kept).expect("its own layer"));
             } else if let Some(bytes) = page.save_results() {
-                attaching.add_results(&bytes).expect("its own bytes");
+                attaching
+                    .add_results(&bytes, &mut kept)
+                    .expect("its own bytes");
             }
         }
         self.cell = attaching.finish().expect("its own pages");
-        (others.iter()).for_each(|(_, page)| self.cell.insert(&page.inputs()));
+        for (page, mut kept) in others {
+            self.cell
+                .insert(&page.inputs().keeping(&mut kept).expect("its own layer"));
+        }
         self.cell.seal(version);
         self.answers.clear();
         self.pinned.clear();

@@ -31,7 +31,8 @@ use ranges::Clock;
 use search::Search;
 use skewproof_aggregate::Partial;
 use skewproof_join::{
-    Cell, Entry, HeavyPolicy, Inputs, Page, Program, Projector, Reading, routed_by,
+    Cell, Entry, HeavyPolicy, Inputs, Kept, Layer, Page, Program, Projector, Reading, Slots,
+    routed_by,
 };
 use skewproof_query::{Row, Value, View};
 use skewproof_serve::ranking::{Ranked, Ranking};
@@ -106,7 +107,7 @@ struct Run {
     answers: BTreeMap<u64, Answer>,
     pinned: Vec<u64>,
     /// The latest of every page, replaced only when it says that it changed.
-    checkpoint: BTreeMap<(usize, u32), Page>,
+    checkpoint: Checkpoint,
     /// Its version, its time and its answer.
     checkpointed: Option<(u64, i64, Answer)>,
     has_results: bool,
@@ -198,17 +199,26 @@ impl Run {
             // A checkpoint without results is no base for one with them.
             let since = since * u64::from(self.has_results == results.is_some());
             self.has_results = results.is_some();
-            for mut page in [self.cell.snapshot(), results.unwrap_or_default()].concat() {
+            let pages = [self.cell.snapshot(), results.unwrap_or_default()].concat();
+            let (written_since, written) = self.cell.take_writes(&pages, version);
+            for (mut page, written) in pages.into_iter().zip(written) {
                 assert!(page.changed_at() <= version);
-                if version.is_multiple_of(2) {
-                    page.detach();
-                }
                 let name = (page.alias(), page.number());
-                let saved = match page.changed_at() > since || since == 0 {
-                    true => Some(page),
-                    false => earlier.remove(&name),
-                };
-                self.checkpoint.extend(saved.map(|page| (name, page)));
+                let mut layers = earlier.remove(&name).filter(|_| since > 0);
+                if page.changed_at() > since || since == 0 {
+                    let may_patch = layers.is_some() && written_since == Some(since);
+                    let written = written.filter(|_| may_patch && !version.is_multiple_of(7));
+                    match &written {
+                        Some(written) => page.narrow(written),
+                        None => layers = None,
+                    }
+                    if version.is_multiple_of(2) {
+                        page.detach();
+                    }
+                    let layer = page.layer(written, None);
+                    layers.get_or_insert_default().push((page, layer));
+                }
+                self.checkpoint.extend(layers.map(|it| (name, it)));
             }
             if self.has_results && self.attached.is_some() && self.rng.random() {
                 self.go_on_attached(version);
@@ -257,11 +267,11 @@ impl Run {
         let Some((_, time, answer)) = &self.checkpointed else {
             return;
         };
-        let mut pages: Vec<_> = self.checkpoint.values().collect();
-        pages.retain(|page| page.alias() < self.view.aliases.len());
+        let mut pages = saved_pages(&self.checkpoint);
+        pages.retain(|(page, _)| page.alias() < self.view.aliases.len());
         pages.shuffle(&mut self.rng);
         let mut restored = Cell::with_policy(Arc::clone(self.cell.program()), self.policy);
-        for page in pages {
+        for (page, mut kept) in pages {
             let named = page.frozen().map(|(file, reference)| {
                 let again = self
                     .cell
@@ -271,7 +281,8 @@ impl Run {
             });
             deliver(
                 &mut self.rng,
-                &named.as_ref().unwrap_or(page).inputs(),
+                &(named.as_ref().unwrap_or(page).inputs().keeping(&mut kept))
+                    .expect("its own layer"),
                 &mut restored,
             );
             self.frost.visit(&mut restored);
@@ -300,6 +311,22 @@ impl Run {
         self.check_checkpoint();
         !naive::answer(&self.view, &self.records).entries.is_empty()
     }
+}
+
+/// The layers of each page, oldest first.
+type Checkpoint = BTreeMap<(usize, u32), Vec<(Page, Option<Layer>)>>;
+
+/// Every layer, with those of its rows that count.
+fn saved_pages(checkpoint: &Checkpoint) -> Vec<(&Page, Kept)> {
+    let mut pages = Vec::new();
+    for layers in checkpoint.values() {
+        let mut replaced = Slots::default();
+        for (page, layer) in layers.iter().rev() {
+            let kept = layer.as_ref().map(|it| it.kept(&mut replaced));
+            pages.push((page, kept.unwrap_or_default()));
+        }
+    }
+    pages
 }
 
 #[test]

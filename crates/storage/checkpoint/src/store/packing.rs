@@ -6,7 +6,7 @@
 //! that is cancelled takes nothing from the others.
 //!
 //! Two damaged objects must never cost more than one *owner*, which in Skewproof is a view. So a pack that
-//! has extents of several gets a second parity shard, in place of a data shard unless it is nearly full.
+//! has extents of several gets a second parity shard, in place of a data shard unless it is large.
 //!
 //! An address is given out only after its pack has been written and read back, as for any blob.
 
@@ -26,8 +26,11 @@ use crate::{Blob, Extent, Part, Store, Unavailable, format, lock};
 
 /// A full pack is this many times the largest shard of any other blob, which makes it 64 MiB.
 const SHARD_SIZES_IN_A_PACK: u64 = 128;
-/// A full pack has this many data shards. Each object is a request.
-const DATA_SHARDS: u64 = 4;
+/// Each object is a request, so a pack has at most this many, unless it is large.
+const OBJECTS: u64 = 5;
+/// Parity costs less beside more data shards. So a pack has one for each such part of a full pack, up to a stripe's.
+const LARGE_SHARD_DIVISOR: u64 = 16;
+const MOST_DATA_SHARDS: u64 = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Extents are packed with those that will become garbage at about the same time.
@@ -236,9 +239,12 @@ impl Group {
         let pack = std::mem::take(open);
         (open.writers, open.previous) = (pack.writers, pack.sealed.clone());
         let parity = 1 + u32::from(pack.is_shared);
-        let few = (DATA_SHARDS + 1 - u64::from(parity))
-            .min(pack.length.div_ceil(self.store.shard_bytes as u64));
-        let shards = few.max(pack.length.div_ceil(self.full_bytes() / DATA_SHARDS));
+        let few =
+            (OBJECTS - u64::from(parity)).min(pack.length.div_ceil(self.store.shard_bytes as u64));
+        let parts = |divisor| pack.length.div_ceil(self.full_bytes() / divisor);
+        let many = parts(LARGE_SHARD_DIVISOR).min(MOST_DATA_SHARDS);
+        // One extent can be larger than a full pack.
+        let shards = few.max(many).max(parts(MOST_DATA_SHARDS));
         let blob = Blob {
             version: self.version,
             id: pack.id,

@@ -75,7 +75,7 @@ async fn every_piece_survives_damage_to_any_one_object() {
 
 #[tokio::test(start_paused = true)]
 async fn a_pack_of_several_owners_survives_the_loss_of_any_two_objects() {
-    for (shard_bytes, count) in [(1 << 20, 3), (500, 4), (100, 5), (7, 6)] {
+    for (shard_bytes, count) in [(1 << 20, 3), (500, 4), (100, 5), (20, 8), (7, 10)] {
         let (store, objects) = in_memory(shard_bytes);
         let extents = save_for(&store, 40, 2).await;
         let intact = objects.contents().clone();
