@@ -162,6 +162,7 @@ These twelve explain most of the design. Read them in this order.
 
 - [Checkpoints](checkpoints.md): what writing one costs a worker and its link.
 - [Checkpoints in object storage](checkpoint-store.md): parity against two copies, deleting without fencing, and when input may be trimmed.
+- [Saving only the rows that were written](patches.md): patches of pages, against rarer checkpoints and hashes of rows.
 - [One pack for each process](packs.md): fewer requests, nothing written for idle views, and a store that throttles.
 - [An inventory of the store](inventory.md): what listing millions of objects cost, and three kinds of garbage that stayed.
 - [A second home for the duplicate filter](logged-filters.md): the control log, against the input log and the workers.

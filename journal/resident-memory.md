@@ -59,4 +59,4 @@ It is still slow, at some tens of thousands of records a second, since each thaw
 ## What remains
 
 - Nothing was measured through a recovery, or at a limit of 4 GB.
-- Checkpoints still write each changed hot page every time. A smaller budget makes those fewer. Writing them less often would lengthen every recovery's replay, and that trade has not been measured.
+- Checkpoints wrote each changed hot page every time. [Patches](patches.md) have since ended that.

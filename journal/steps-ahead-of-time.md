@@ -51,10 +51,21 @@ All four shadows were ready in time, so the rest is presumably the opening of su
 - **Hot keys that move meanwhile.** The shadow sheds and gains the same rows as the cell. A survey of pages is good only for the cell that it was made in, so it notes which that was.
 - **A shadow that is late** is finished by the version that takes the step, which is never more than the cell would have had to do but for the copy. One whose missed input grows too large, as in a bulk load, is dropped, and begun again when half the remaining time has passed.
 
+## Views that read the view
+
+At first such a view got no shadow. Its readers ask what has changed between two versions by id, and ids mean nothing across two cells. A tester found that one polled aggregate was enough for that.
+
+| Option | Why not |
+|---|---|
+| Resync the readers | They would compare the whole range, which is twelve steps' rows. |
+| Have the old cell take the step too, in the background | It cannot be read meanwhile, so transactions would wait. A third copy for that would not fit. |
+| **Compare the two cells by key, but for the frozen rows that they share** | Chosen. The work follows the hot rows and the step's rows, and is done in the readers' own pages. |
+
+A reader must still drop the rows that have left, so it lags for about as long as the step used to take. Only the source is spared. The candidates are listed in one go, for which every side row is looked up once. Neither time has been measured.
+
 ## What remains
 
-- A view that other views read gets no shadow. They ask what has changed between two versions by id, and ids mean nothing across two cells. A tester found that this includes kept reads, so one polled aggregate is enough.
-- So does a cell that cannot be attached: one with a bounded rank, or with counts beyond 128 bits.
+- A cell that cannot be attached gets no shadow: one with a bounded rank, or with counts beyond 128 bits.
 - Hot rows that leave are still expired in the step's version, unless a shadow is made for frozen ones.
 
-The model test [`shadows.rs`](../crates/engine/join/tests/model/shadows.rs) compares shadows and their predecessors with nested loops. [`shadowing_tests.rs`](../crates/cluster/worker/src/shadowing_tests.rs) counts a step's work, and the simulator's `frozen-ranges` adds faults.
+The model test [`shadows.rs`](../crates/engine/join/tests/model/shadows.rs) compares shadows and their predecessors with nested loops. [`shadowing_tests.rs`](../crates/cluster/worker/src/shadowing_tests.rs) counts a step's work, [`succession.rs`](../crates/engine/derive/tests/succession.rs) follows a reader through one, and the simulator's `frozen-ranges` adds faults.

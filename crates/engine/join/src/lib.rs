@@ -78,7 +78,7 @@ pub use heavy::HeavyPolicy;
 pub use inputs::Inputs;
 pub use netting::Netting;
 pub use page::Page;
-pub use patch::{Kept, Layer, Slots};
+pub use patch::{Kept, Layer, PageSlots};
 pub use plan::Program;
 pub use project::Projector;
 pub use read::{

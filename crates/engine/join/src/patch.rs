@@ -15,22 +15,22 @@ use crate::{Cell, Inputs, Malformed, Page};
 
 /// Some of a page's slots, with a bit for each. The bytes are stored in checkpoints.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Slots(Vec<u8>);
+pub struct PageSlots(Vec<u8>);
 
 /// Where the rows of one layer belong. It is stored in checkpoints.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Layer {
     /// It is empty for a whole page.
-    replaced: Slots,
+    replaced: PageSlots,
     /// Those of its rows, in their order.
-    held: Slots,
+    held: PageSlots,
 }
 
 /// Says of each row of a layer in turn whether it still counts. By default all do.
 #[derive(Clone, Default)]
 pub struct Kept(Option<std::vec::IntoIter<bool>>);
 
-impl Slots {
+impl PageSlots {
     /// How many there are.
     pub fn count(&self) -> usize {
         self.0.iter().map(|it| it.count_ones() as usize).sum()
@@ -73,7 +73,7 @@ impl Slots {
 
 impl Layer {
     /// Which of its rows count. A page's layers must come newest first, and share one `replaced`.
-    pub fn kept(&self, replaced: &mut Slots) -> Kept {
+    pub fn kept(&self, replaced: &mut PageSlots) -> Kept {
         let kept = Vec::from_iter(self.held.iter().map(|slot| !replaced.has(slot)));
         self.replaced.iter().for_each(|slot| replaced.insert(slot));
         Kept(Some(kept.into_iter()))
@@ -114,14 +114,14 @@ impl Cell {
         &mut self,
         pages: &[Page],
         version: u64,
-    ) -> (Option<u64>, Vec<Option<Slots>>) {
+    ) -> (Option<u64>, Vec<Option<PageSlots>>) {
         let (since, mut relations) = (self.writes_taken_at.replace(version), BTreeSet::new());
         let written = |page: &Page| {
             page.slots()?;
             relations.insert(page.alias);
             let has_changed = since.is_some_and(|since| page.changed_at > since);
             let rows = has_changed.then(|| self.saved_rows(page.alias))?;
-            Some(Slots::written_in(rows, page.number as usize - 1))
+            Some(PageSlots::written_in(rows, page.number as usize - 1))
         };
         let written = Vec::from_iter(pages.iter().map(written));
         (relations.into_iter()).for_each(|it| self.saved_rows(it).note_writes_anew());
@@ -153,7 +153,7 @@ impl Page {
     }
 
     /// Makes it a patch of these slots. It copies their rows, and then holds none of the cell's pages.
-    pub fn narrow(&mut self, written: &Slots) {
+    pub fn narrow(&mut self, written: &PageSlots) {
         match &mut self.content {
             Content::Rows(rows, _) => *rows = written.of(rows).into(),
             Content::Panes(page, _) => page.narrow(written),
@@ -165,7 +165,7 @@ impl Page {
 
     /// The layer in which it is saved, if it can be patched. `written` is what it has been narrowed to. `chosen` has
     /// the ascending numbers of the [inputs](Self::inputs) that are saved, unless all are.
-    pub fn layer(&self, written: Option<Slots>, chosen: Option<&[u32]>) -> Option<Layer> {
+    pub fn layer(&self, written: Option<PageSlots>, chosen: Option<&[u32]>) -> Option<Layer> {
         let mut rows = match &self.content {
             Content::Rows(rows, _) => own_rows(&self.relation, rows.batch()),
             Content::Panes(page, _) => page.live_slots(),
@@ -181,7 +181,7 @@ impl Page {
         }
         let (slots, mut held) = (
             written.as_ref().map(|it| Vec::from_iter(it.iter())),
-            Slots::default(),
+            PageSlots::default(),
         );
         (rows.into_iter()).for_each(|row| held.insert(slots.as_ref().map_or(row, |it| it[row])));
         let replaced = written.unwrap_or_default();

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join, try_join_all};
 use skewproof_checkpoint::{Error, Extent, Store};
 use skewproof_control::GridId;
-use skewproof_join::{Inputs, Kept, MemoryShelf, Program, SegmentFile, Shelf, Slots};
+use skewproof_join::{Inputs, Kept, MemoryShelf, PageSlots, Program, SegmentFile, Shelf};
 
 use crate::checkpoint::manifest::{Listed, OldPages, PageContent, PageName};
 use crate::checkpoint::restorer::text;
@@ -40,7 +40,7 @@ impl Piece<'_> {
 
 /// For each page of which only some extents have been read: how many, and the slots that those replace.
 #[derive(Default)]
-struct Stacks(BTreeMap<Extent, (usize, Slots)>);
+struct Stacks(BTreeMap<Extent, (usize, PageSlots)>);
 
 impl Stacks {
     fn kept(&mut self, listed: Listed, content: &PageContent) -> Result<Kept, String> {

@@ -18,7 +18,7 @@ use std::time::Duration;
 use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
 use skewproof_control::{Blob, CellId, STORED, Version};
 use skewproof_hypercube::{CellIndex, Plan, Transfer};
-use skewproof_join::{Cell, Page, Program, Slots, join_graph};
+use skewproof_join::{Cell, Page, PageSlots, Program, join_graph};
 use tokio::time::{Instant, sleep_until};
 
 use crate::checkpoint::manifest::{Draft, PageContent, SavedPage, name};
@@ -73,7 +73,7 @@ impl Base {
 /// All that a checkpoint needs of a cell.
 pub struct CellSnapshot {
     /// Each with its slots that have been written since that version, if it can be patched.
-    pub(super) pages: Vec<(Page, Option<Slots>)>,
+    pub(super) pages: Vec<(Page, Option<PageSlots>)>,
     pub(super) written_since: Option<Version>,
     /// The cell's time, if it can be attached.
     pub(super) time_micros: Option<i64>,
@@ -131,6 +131,10 @@ impl Saver {
         });
         let sparse = self.blobs.pack_usage().sparse(self.version);
         let sorted = Sorted::new(snapshot, base.as_ref(), &sparse);
+        let (view, moved) = (self.program.view().id, sorted.moved.len());
+        let patches = sorted.changed.iter().filter(|it| it.1.is_some()).count();
+        let whole = sorted.changed.len() - patches;
+        tracing::debug!(view, self.version, whole, patches, moved, "saving pages");
         async move {
             let saved = self.save_changes(sorted, base, &sparse).await;
             let saved = saved.map_err(|why| self.blobs.cannot_write(self.version, &why))?;
@@ -181,16 +185,6 @@ impl Saver {
                 self.pace.step().await;
             }
         }
-        let patches = changed.iter().filter(|it| it.1.is_some()).count();
-        let (whole, moving) = (changed.len() - patches, moved.len());
-        tracing::debug!(
-            view = view.id,
-            version,
-            whole,
-            patches,
-            moving,
-            "saving pages"
-        );
         let (is_settled, pages) = (changed.is_empty(), changed.len() + moved.len());
         let gap = (short.due() - Instant::now()) / pages.max(1) as u32;
         self.write(changed, gap, &mut short, &mut draft).await?;
@@ -275,7 +269,7 @@ impl Saver {
     fn content(
         &self,
         page: &Page,
-        written: Option<Slots>,
+        written: Option<PageSlots>,
         owned: Option<&Transfer>,
     ) -> PageContent {
         let view = self.program.view();

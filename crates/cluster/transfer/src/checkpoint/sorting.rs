@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use skewproof_checkpoint::Extent;
 use skewproof_control::Blob;
-use skewproof_join::{Page, Slots};
+use skewproof_join::{Page, PageSlots};
 
 use crate::checkpoint::manifest::{Draft, SavedPage, name};
 use crate::shelf::Segment;
@@ -20,7 +20,7 @@ const PATCHED_TIMES: usize = 2;
 const PATCHES: usize = 16;
 
 /// A page to write, with the slots that it has been narrowed to if it is a patch.
-pub(super) type Writing = (Page, Option<Slots>);
+pub(super) type Writing = (Page, Option<PageSlots>);
 
 /// The work of one save.
 #[derive(Default)]
@@ -88,7 +88,7 @@ fn staying(extent: &Extent, sparse: &BTreeSet<Blob>) -> Option<Draft> {
 }
 
 /// Pages' limits range from half the usual to one and a half times it, so that they are written whole in turn.
-fn takes_patch(page: &Page, saved: &SavedPage<Draft>, written: &Slots) -> bool {
+fn takes_patch(page: &Page, saved: &SavedPage<Draft>, written: &PageSlots) -> bool {
     let limit = |usual: usize| usual * (8 + page.number() as usize * 7 % 17) / 16;
     let (slots, written) = (page.slots().unwrap_or(0), written.count());
     written * 2 <= slots

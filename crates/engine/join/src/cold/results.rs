@@ -28,7 +28,7 @@ use crate::repeats::Repeats;
 use crate::signed::Totals;
 use crate::storage::{Block, STRIDE, Width};
 use crate::word::{Boxes, Word, is_boxed};
-use crate::{Cell, Kept, Malformed, Page, Slots, saved};
+use crate::{Cell, Kept, Malformed, Page, PageSlots, saved};
 
 /// Stands for the next of a page's values.
 const BOXED: Word = 1;
@@ -115,7 +115,7 @@ impl ResultsPage {
     }
 
     /// Keeps only some rows of a table.
-    pub fn narrow(&mut self, slots: &Slots) {
+    pub fn narrow(&mut self, slots: &PageSlots) {
         if !self.candidates.is_empty() {
             let (all, relation) = (std::mem::take(&mut self.candidates), &*self.relation);
             let words = self.rows.words.iter().skip(terms_at(relation));

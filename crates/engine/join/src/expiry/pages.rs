@@ -73,7 +73,7 @@ impl PanePage {
     }
 
     /// Keeps only some slots. It must not have been detached.
-    pub fn narrow(&mut self, slots: &crate::Slots) {
+    pub fn narrow(&mut self, slots: &crate::PageSlots) {
         assert!(matches!(self.keys, Keys::InTable(_)));
         self.panes = slots.of(&self.panes).into();
     }

@@ -31,7 +31,7 @@ use ranges::Clock;
 use search::Search;
 use skewproof_aggregate::Partial;
 use skewproof_join::{
-    Cell, Entry, HeavyPolicy, Inputs, Kept, Layer, Page, Program, Projector, Reading, Slots,
+    Cell, Entry, HeavyPolicy, Inputs, Kept, Layer, Page, PageSlots, Program, Projector, Reading,
     routed_by,
 };
 use skewproof_query::{Row, Value, View};
@@ -320,7 +320,7 @@ type Checkpoint = BTreeMap<(usize, u32), Vec<(Page, Option<Layer>)>>;
 fn saved_pages(checkpoint: &Checkpoint) -> Vec<(&Page, Kept)> {
     let mut pages = Vec::new();
     for layers in checkpoint.values() {
-        let mut replaced = Slots::default();
+        let mut replaced = PageSlots::default();
         for (page, layer) in layers.iter().rev() {
             let kept = layer.as_ref().map(|it| it.kept(&mut replaced));
             pages.push((page, kept.unwrap_or_default()));
