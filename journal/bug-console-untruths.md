@@ -14,3 +14,14 @@
 **Test.** [`test_console.py`](../tests/clients/test_console.py).
 
 **Cost.** A followed query is a read each second instead of a subscription. A view whose largest stream was loaded once says No input, although its smaller ones flow.
+
+## Smaller faults that the next tester found
+
+| How it showed | Fix |
+|---|---|
+| A node that crashed and came back was never named. | An open page sees its CPU time begin again, and lists it first with the time. A page that opens later still cannot tell, since heartbeats have no start time. |
+| On a phone, Find seemed to do nothing. | It scrolls to the key's rows. |
+| The SQL box could not read a stream, even with security off. | It has the user's rights, as psql does. |
+| The `SUM` of a `NUMERIC` without a precision could not be ranked by. | It is computed from several aggregates, and only bare ones had counted as measures. |
+| Follow said "Following" while the gateway was paused, and could not be stopped. | It says how long it has waited, and has a Stop button. |
+| A suspended view lagged by "0 ms", NULL looked like the text 'NULL', and nodes hid below the fold. | A dash, quotes, and a taller list with a shadow while more follows. |

@@ -87,6 +87,7 @@ groups:
         expr: >
           min by (job, stream) (skewproof_stream_last_record_age_seconds) > 600
           and max by (job, stream) (avg_over_time(skewproof_stream_records_per_second[1h] offset 10m)) > 1
+          and max by (job, stream) (quantile_over_time(0.75, skewproof_stream_records_per_second[1h] offset 10m)) > 0
         labels: {severity: warn}
         annotations:
           summary: "{{ $labels.stream }} was busy, but has had no record for {{ $value | humanizeDuration }}."

@@ -53,6 +53,13 @@ pub async fn run(args: Args) -> Result<()> {
             std::env::var("SKEWPROOF_TOKEN").ok(),
         )?,
     };
+    let is_url = |it: &&PathBuf| it.to_string_lossy().contains("://") && !it.exists();
+    if let Some(url) = args.files.iter().find(is_url) {
+        anyhow::bail!(
+            "{}: only local files can be loaded, so copy it here first",
+            url.display()
+        );
+    }
     let mut options = format!("&unknown={}", args.unknown);
     options.extend(args.empty_rows.map(|it| format!("&empty_rows={it}")));
     let loader = Loader {

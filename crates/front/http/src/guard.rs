@@ -27,6 +27,10 @@ const DISCARD_LIMIT: Duration = Duration::from_secs(5);
 #[derive(Clone, Default)]
 pub struct Caller(pub Arc<str>);
 
+/// Marks a request whose user may not see streams' records.
+#[derive(Clone)]
+pub struct SeesNoRecords;
+
 impl<S: Sync> FromRequestParts<S> for Caller {
     type Rejection = Infallible;
 
@@ -43,6 +47,9 @@ pub async fn admit(State(users): State<Users>, request: Request, next: Next) -> 
         Err(rejection) => return refuse(rejection, &head.headers, body).await,
     };
     head.extensions.insert(Caller(user.name.clone()));
+    if user.rights.check(Action::Define).is_err() {
+        head.extensions.insert(SeesNoRecords);
+    }
     let response = tokio::select! {
         biased;
         () = users.clone().revoked(user.clone()) => return stranger().into_response(),

@@ -12,6 +12,22 @@ export const isDown = (node) => TONES[node.state] === "error";
 /** The nodes that have long been silent, unless this browser's user has said since that they are gone for good. */
 export const missing = ({ gone, time }) => gone.filter(({ node, seconds }) => !(localStorage[`gone ${node}`] > time - seconds));
 
+/** By each node's name: its CPU time at the last poll, when it was last up, and when it was lost if it has been restarted. */
+const runs = new Map();
+
+/** A node that is restarted at once is never silent, but its CPU time begins again. */
+export function noteRestarts({ nodes, time }) {
+  for (const { node, cpu_seconds: cpu } of nodes.filter((it) => !isDown(it))) {
+    const last = runs.get(node);
+    runs.set(node, { cpu, time, lostAt: cpu < last?.cpu ? last.time : last?.lostAt });
+  }
+}
+
+function restart(node) {
+  const time = runs.get(node)?.lostAt;
+  return time !== undefined && element("span", { class: "warm" }, `, restarted at ${new Date(1000 * time).toLocaleTimeString("en-GB")}`);
+}
+
 function drawFigures(values) {
   const figure = (name, index) => element("div", {}, element("dt", {}, name), element("dd", {}, values[index] || "–"));
   show(byId("figures"), ["events/s", "staleness", "version", "workers"].map(figure));
@@ -56,7 +72,7 @@ function drawErrors(views) {
 function drawNodes(status, sample) {
   const { nodes, version_age_seconds: pause } = status;
   const isWell = (node) => TONES[node.state] === "good";
-  const sorted = nodes.toSorted((a, b) => isWell(a) - isWell(b) || compareTexts(a.node, b.node));
+  const sorted = nodes.toSorted((a, b) => isWell(a) - isWell(b) || !restart(a.node) - !restart(b.node) || compareTexts(a.node, b.node));
   const gone = missing(status).map(({ node, seconds }) => [
     node,
     element("span", { class: "error" }, `silent for ${duration(seconds)}`),
@@ -65,7 +81,7 @@ function drawNodes(status, sample) {
   ]);
   const rows = steady(byId("nodes"), sorted, ({ node }) => node).map((node) => [
     node.node,
-    element("span", { class: TONES[node.state] ?? "warm" }, node.state),
+    element("span", { class: TONES[node.state] ?? "warm" }, node.state, restart(node.node)),
     `${Math.round(100 * (sample?.cores.get(node.node) ?? 0))}%`,
     bytes(node.memory_bytes),
   ]);

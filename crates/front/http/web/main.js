@@ -55,6 +55,7 @@ async function poll() {
   }
   if (status && next.time > status.time) samples.push(sample(status, next));
   samples = samples.filter(({ time }) => time > next.time - SPAN_SECONDS);
+  health.noteRestarts(next);
   [status, outage] = [next, null];
   draw();
 }

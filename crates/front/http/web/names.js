@@ -54,7 +54,7 @@ function shorten(value) {
 export const meantBy = (text) => [text, ...[...shortened].filter((value) => value.slice(-DIGITS_SHOWN) === text.replace(/^…/, ""))];
 
 export function keyText(key, value, name = known.get(`${key}\0${value}`)?.name) {
-  const text = LONG_NUMBER.test(value) ? shorten(value) : String(value ?? "NULL");
+  const text = LONG_NUMBER.test(value) ? shorten(value) : value === "NULL" ? "'NULL'" : String(value ?? "NULL");
   return name ? `${name} · ${text}` : text;
 }
 

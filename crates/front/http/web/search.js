@@ -23,11 +23,19 @@ async function matches(key, text) {
   return [...new Map([...whole.flatMap(({ rows }) => rows), ...named])].map(([value, name]) => ({ key, value, name }));
 }
 
+/** On a narrow screen, the card with a key's rows lies far below. */
+function reveal() {
+  byId("dashboard").lastElementChild?.scrollIntoView({ block: "nearest" });
+}
+
 function results(text, all) {
   if (!all.length) return note(`Nothing in ${view.name} matches “${text}”. If that is only part of a key, try all of it.`);
   const result = ({ key, value, name }) =>
-    element("a", { href: link({ view: view.name, key, value }), title: value }, `${noun(key)} ${keyText(key, value, name)}`);
-  if (all.length === 1) location.hash = result(all[0]).hash;
+    element("a", { href: link({ view: view.name, key, value }), title: value, onclick: reveal }, `${noun(key)} ${keyText(key, value, name)}`);
+  if (all.length === 1) {
+    location.hash = result(all[0]).hash;
+    reveal();
+  }
   return [...all.slice(0, SHOWN).map(result), all.length > SHOWN && note(`These are only the first ${SHOWN}.`)];
 }
 

@@ -10,10 +10,15 @@ import { byId, counted, duration, failure, isPointedAt, note, show, table } from
 /** Between two runs it waits this many seconds, or this many times as long as the last took. */
 const [LEAST_PAUSE, PAUSE_PER_SECOND] = [1, 4];
 
+/** A run is overdue once it has taken this many seconds more than twice the last. */
+const OVERDUE = 2;
+
 const [form, result] = [byId("sql"), byId("result")];
 let running = new AbortController();
-/** While a statement is followed: its last answer, the one that is shown, and whether that is held still. */
-let [latest, drawn, wasHeld] = [null, null, false];
+/** While a statement is followed: its last answer, the one that is shown, and the words before that. */
+let [latest, drawn, drawnLead] = [null, null, ""];
+/** When the run that is awaited began. */
+let askedAt = null;
 
 const adoptAddress = () => (form.text.value = chosen().sql ?? form.text.value);
 adoptAddress();
@@ -26,8 +31,9 @@ form.text.onkeydown = (event) => {
 
 /** The statement's rows and a summary of them, or its error. */
 async function run(sql, signal) {
-  const start = now();
+  const start = (askedAt = now());
   const answer = await select(sql, signal).catch((error) => ({ error, rows: [] }));
+  if (!signal.aborted) askedAt = null;
   const took = now() - start;
   const extent = `${answer.truncated ? "Only the first " : ""}${counted(answer.rows.length, "row")}`;
   return { ...answer, took, summary: `${extent} in ${duration(took)}, at ${new Date().toLocaleTimeString("en-GB")}` };
@@ -44,20 +50,32 @@ form.onsubmit = async (event) => {
   running = new AbortController();
   const [{ signal }, sql] = [running, form.text.value];
   history.replaceState(null, "", link({ sql }));
-  [latest, drawn] = [null, null];
+  [latest, drawn, form.stop.hidden] = [null, null, false];
   show(result, note("Running…"));
   for (let answer = await run(sql, signal); !signal.aborted; answer = await run(sql, signal)) {
     const isWrong = !latest && answer.error?.status === 400;
-    if (event.submitter?.name !== "follow" || isWrong) return showAnswer(answer);
+    form.stop.hidden = event.submitter?.name !== "follow" || isWrong;
+    if (form.stop.hidden) return showAnswer(answer);
     latest = answer;
     do await pause(1000 * Math.max(LEAST_PAUSE, answer.error ? 0 : PAUSE_PER_SECOND * answer.took));
     while ((document.hidden || isSigningIn()) && !signal.aborted);
   }
 };
 
+form.stop.onclick = () => {
+  running.abort();
+  if (drawn) showAnswer(drawn, "Stopped: ");
+  else show(result, note("Stopped."));
+  [latest, drawn, form.stop.hidden] = [null, null, true];
+};
+
 export function draw() {
+  if (!latest) return;
   const isHeld = drawn?.rows.length > 0 && isPointedAt(result);
   const next = isHeld ? drawn : latest;
-  if (next && (next !== drawn || isHeld !== wasHeld)) showAnswer(next, isHeld ? "Paused under the pointer: " : "Following: ");
-  [drawn, wasHeld] = [next, isHeld];
+  const waited = askedAt === null ? 0 : now() - askedAt;
+  const usual = isHeld ? "Paused under the pointer: " : "Following: ";
+  const lead = waited > OVERDUE + 2 * latest.took ? `No answer for ${Math.round(waited)} s. The last was: ` : usual;
+  if (next !== drawn || lead !== drawnLead) showAnswer(next, lead);
+  [drawn, drawnLead] = [next, lead];
 }

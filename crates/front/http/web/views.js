@@ -26,7 +26,7 @@ export function draw(views) {
   const row = (view, { name, provider, reason, is_critical, status } = view) => [
     element("a", { href: viewLink(name), onclick: () => scrollTo(0, 0) }, is_critical ? `${name} (critical)` : name),
     stateOf(view),
-    status ? duration(status.lag_seconds) : "–",
+    status && view.state !== "suspended" ? duration(status.lag_seconds) : "–",
     status ? duration(status.cpu_seconds) : "–",
     status ? bytes(status.state_bytes) : "–",
     reason ?? (provider === name ? "" : `read from ${provider}, whose costs these are`),

@@ -46,16 +46,32 @@ impl Queries {
         Self { client, engine }
     }
 
-    /// The columns of one statement, and its rows up to `most_rows`.
-    pub async fn run(&self, sql: &str, most_rows: usize, user: &str) -> Result<Answer, SqlError> {
-        let table = tree_size::within_limit(&self.client, sql, user, self.table(sql, most_rows));
+    /// The columns of one statement, and its rows up to `most_rows`. It may read a stream if `reads_records`.
+    pub async fn run(
+        &self,
+        sql: &str,
+        most_rows: usize,
+        user: &str,
+        reads_records: bool,
+    ) -> Result<Answer, SqlError> {
+        let table = tree_size::within_limit(
+            &self.client,
+            sql,
+            user,
+            self.table(sql, most_rows, reads_records),
+        );
         let table = tokio::time::timeout(TIME_LIMIT, table).await;
         let mut table = table.map_err(|_| timed_out())??;
         table.rows.truncate(most_rows);
         Ok(Answer(table))
     }
 
-    async fn table(&self, sql: &str, most_rows: usize) -> Result<ResultSet, SqlError> {
+    async fn table(
+        &self,
+        sql: &str,
+        most_rows: usize,
+        reads_records: bool,
+    ) -> Result<ResultSet, SqlError> {
         match <[Command; 1]>::try_from(Command::parse(sql)?) {
             Ok([Command::Select(mut query, _)]) => {
                 limit(&mut query, most_rows);
@@ -64,7 +80,9 @@ impl Queries {
                     .await
                     .map_err(|error| SqlError::new("58000", error.to_string()))?;
                 let reading = Reading::of_statement(&self.client);
-                reading.select(&query, &Settings::default(), engine).await
+                let mut settings = Settings::default();
+                settings.reads_records = reads_records;
+                reading.select(&query, &settings, engine).await
             }
             Ok([Command::Explain(subject)]) => Ok(text_table(
                 explain::COLUMN,

@@ -44,6 +44,7 @@ pub(crate) fn as_subquery_of_dates(
     let usage = match function.as_str() {
         "tumble" => "TUMBLE takes a relation, its time column, a size and perhaps an offset",
         "hop" => "HOP takes a relation, its time column, a slide, a size and perhaps an offset",
+        "session" => return Err(SqlError::unsupported("a SESSION window")),
         _ => return Ok(None),
     };
     let misused = || SqlError::new("42883", usage);

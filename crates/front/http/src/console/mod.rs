@@ -20,7 +20,7 @@ use axum::http::{HeaderMap, StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
-use axum::{Json, Router};
+use axum::{Extension, Json, Router};
 use skewproof_gateway::Client;
 use skewproof_postgres::Queries;
 
@@ -28,7 +28,7 @@ use self::definition::Definition;
 use self::observer::Observer;
 use self::report::ConsoleReport;
 use crate::body::Bodies;
-use crate::guard::{self, Caller};
+use crate::guard::{self, Caller, SeesNoRecords};
 use crate::{Origin, Rejection};
 
 const MAX_ROWS: usize = 1000;
@@ -142,6 +142,7 @@ async fn cluster_metrics(State(observer): State<Arc<Observer>>) -> impl IntoResp
 async fn query(
     State((queries, bodies)): State<(Arc<Queries>, Bodies)>,
     Caller(user): Caller,
+    limit: Option<Extension<SeesNoRecords>>,
     headers: HeaderMap,
     body: Body,
 ) -> Result<impl IntoResponse, Rejection> {
@@ -149,7 +150,9 @@ async fn query(
         .read(&user, headers.contains_key(header::EXPECT), body)
         .await?;
     let sql = str::from_utf8(&body.bytes).map_err(|_| Rejection::invalid("expected UTF-8"))?;
-    let answer = queries.run(sql, MAX_ROWS + 1, &user).await?;
+    let answer = queries
+        .run(sql, MAX_ROWS + 1, &user, limit.is_none())
+        .await?;
     let headers = [(header::CONTENT_TYPE, "application/json")];
     Ok((headers, answer::body(answer, MAX_ROWS)))
 }

@@ -199,8 +199,17 @@ fn part(view: &View, column: usize, ty: Type) -> Option<ColumnRole> {
     if let Some(table) = view.table() {
         return table.key.contains(&column).then_some(ColumnRole::Key);
     }
-    let source = view.outputs.get(column)?.as_column()?;
-
+    let output = view.outputs.get(column)?;
+    // The sum of a NUMERIC without a precision is put together from several aggregates.
+    let source = match ty {
+        Type::Numeric => output
+            .columns()
+            .into_iter()
+            .min()
+            .filter(|it| *it >= view.group_keys),
+        _ => None,
+    };
+    let source = source.or(output.as_column())?;
     match view.shape {
         Shape::Grouped if source < view.group_keys => Some(ColumnRole::Key),
         Shape::Grouped if ty.is_number() => Some(ColumnRole::Measure),

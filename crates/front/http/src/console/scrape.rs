@@ -62,7 +62,7 @@ pub async fn get(
             "SELECT * FROM public.\"{}\"",
             view.name.replace('"', "\"\"")
         );
-        let answer = queries.run(&sql, MAX_ROWS + 1, &user).await?;
+        let answer = queries.run(&sql, MAX_ROWS + 1, &user, false).await?;
         Ok::<_, SqlError>((answer, keys(&catalog, &view), view))
     };
     let patience = patience(&headers);

@@ -77,7 +77,9 @@ pub(crate) fn functions(name: &str, context: &Context) -> Result<Vec<HostFunctio
                 Err(SqlError::unsupported("function json_build_object"))
             })
         }
-        "pg_size_pretty" => strict(&[&[BigInt]], Text, |args| Ok(pretty_size(&args[0]))),
+        "pg_size_pretty" => strict(&[&[BigInt], &[Type::Numeric]], Text, |args| {
+            Ok(pretty_size(&args[0]))
+        }),
         _ => Vec::new(),
     })
 }
@@ -267,11 +269,12 @@ fn format_type(args: &[Value]) -> Result<Value, SqlError> {
 
 /// A number of bytes in the largest unit that leaves at least ten of it.
 fn pretty_size(bytes: &Value) -> Value {
-    let &Value::Int(bytes) = bytes else {
+    let written = bytes.to_string();
+    let Some(Ok(bytes)) = written.split('.').next().map(str::parse::<i128>) else {
         return Value::Null;
     };
     if bytes.unsigned_abs() < 10 << 10 {
-        return text(&format!("{bytes} bytes"));
+        return text(&format!("{written} bytes"));
     }
     let (mut halves, mut units) = (bytes / 512, &["kB", "MB", "GB", "TB", "PB"][..]);
     while halves.abs() >= (20 << 10) - 1 && units.len() > 1 {

@@ -101,6 +101,19 @@ pub(super) fn call(name: &str, mut args: Vec<Term>) -> Result<Term, SqlError> {
 }
 
 pub(super) fn missing(name: &str, args: &[Term]) -> SqlError {
+    let is_document = |it: &Term| matches!(it, Term::Typed(expr, _) if expr.ty() == Type::Jsonb);
+    // PostgreSQL has these. As signatures, they would change how a literal's type is chosen.
+    match (name, args) {
+        ("-", [left, key])
+            if is_document(left) && (key.fits(Type::Text) || key.fits(Type::Int)) =>
+        {
+            return SqlError::unsupported("operator - of a JSONB");
+        }
+        ("||", [_, _]) if args.iter().all(is_document) => {
+            return SqlError::unsupported("operator || of a JSONB");
+        }
+        _ => {}
+    }
     let message = match is_operator(name) {
         true => format!("operator does not exist: {}", described(name, args)),
         false => format!("function {} does not exist", described(name, args)),
