@@ -92,6 +92,7 @@ These twelve explain most of the design. Read them in this order.
 - [SELECT from a stream](reading-streams.md): routers search the log backwards, between their frames.
 - [Scraped views, and sinks that page](alertmanager.md): alerts as a function of a sink's journal.
 - [Metrics from Prometheus and OpenTelemetry](metrics-in.md): counting a retry once when nothing is numbered.
+- [Views in git](views-in-git.md): one comparison for `apply` and for dbt.
 - [Sinks that miss no version](sinks.md): a journal in a table, and lost versions worked out again by a router.
 
 ### SQL

@@ -8,6 +8,7 @@ mod backup;
 mod bench;
 mod checkpoints;
 mod credentials;
+mod definitions;
 mod demo;
 mod deploy;
 mod load;
@@ -51,6 +52,10 @@ enum Command {
     Restore(backup::RestoreArgs),
     /// Load files into a stream or a table, each once. It can be killed and run again.
     Load(load::Args),
+    /// Print the definitions of a cluster's streams, tables, views and sinks.
+    Dump(definitions::Target),
+    /// Create and replace what differs from the definitions in some files. It drops nothing.
+    Apply(definitions::ApplyArgs),
     #[command(name = skewproof_http::DECODER_COMMAND, hide = true)]
     DecodeForParent,
     /// Send a seeded feed to a cluster, or write it to files.
@@ -105,6 +110,8 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(args) => process::block_on(Some(2), backup::backup(args)),
         Command::Restore(args) => process::block_on(Some(2), backup::restore(args)),
         Command::Load(args) => process::block_on(Some(2), load::run(args)),
+        Command::Dump(target) => process::block_on(Some(2), definitions::dump(target)),
+        Command::Apply(args) => process::block_on(Some(2), definitions::apply(args)),
         Command::DecodeForParent => Ok(skewproof_http::decode_for_parent()?),
         Command::Generate(args) => process::block_on(Some(cores), generate::run(args)),
         Command::Reference(_) | Command::Bench(_) => bench::run(),

@@ -1,19 +1,28 @@
 //! EXPLAIN: how a view is spread over the workers, or how a query would be if it became one.
 
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
 use skewproof_gateway::{Client, Read, SharedBy};
 use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
 use skewproof_net::Status;
 use skewproof_query::plan::Source;
 use skewproof_query::{
-    Interval, Shape, SqlError, Value, View, contain, contain_definition, within_effort,
+    Catalog, Interval, Shape, SqlError, Value, View, contain, contain_definition, within_effort,
 };
 use skewproof_sql::{Define, Explained, ast};
 
+use crate::error::timed_out;
+
 pub(crate) const COLUMN: &str = "QUERY PLAN";
+const SCRIPT_TIME_LIMIT: Duration = Duration::from_secs(30);
 
 pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<String>, SqlError> {
     let catalog = client.fresh_catalog().await?;
+    if let Explained::Definitions(script) = subject {
+        return definitions(catalog, script.clone()).await;
+    }
     // A reader may have any query compiled, so this is as careful as the trial of a definition.
     let (view, inner) = within_effort(|| contain_definition(|| catalog.explained(subject)))?;
     let status = client.status().await?;
@@ -45,6 +54,24 @@ pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<St
         None => lines.extend(contain(|| Ok(first_plan(&view, &status)))?),
     }
     Ok(lines)
+}
+
+/// The statements that would create `catalog`, or make it agree with a `script`.
+async fn definitions(
+    catalog: Arc<Catalog>,
+    script: Option<String>,
+) -> Result<Vec<String>, SqlError> {
+    let started = Instant::now();
+    let check_time = move || {
+        (started.elapsed() < SCRIPT_TIME_LIMIT)
+            .then_some(())
+            .ok_or_else(timed_out)
+    };
+    let work = move || match script {
+        Some(script) => skewproof_sql::statements_for(&catalog, &script, check_time),
+        None => skewproof_sql::definitions(&catalog),
+    };
+    (tokio::task::spawn_blocking(work).await).map_err(SqlError::internal)?
 }
 
 /// What is kept that a query would be answered from.

@@ -39,6 +39,8 @@ pub enum Explained {
     View(String),
     /// A SELECT, or the one in a CREATE MATERIALIZED VIEW.
     Query(Box<ast::Query>),
+    /// `EXPLAIN DEFINITIONS`, and the script that may follow. A view of that name needs `EXPLAIN VIEW`.
+    Definitions(Option<String>),
 }
 
 /// The statements of `sql`.
@@ -118,6 +120,15 @@ fn cursor_step(parser: &mut Parser) -> Result<(String, usize), Unparsed> {
 
 fn explained(parser: &mut Parser) -> Result<Explained, Unparsed> {
     syntax::refuse([(parser.peek_keyword(Keyword::ANALYZE), "EXPLAIN ANALYZE")])?;
+    if parse_word(parser, "DEFINITIONS") {
+        let has_script = parser.peek_token_ref().token != Token::EOF;
+        let script = has_script.then(|| parser.parse_value()).transpose()?;
+        let text = |it: ast::ValueWithSpan| {
+            it.into_string()
+                .ok_or_else(|| SqlError::syntax("expected a text"))
+        };
+        return Ok(Explained::Definitions(script.map(text).transpose()?));
+    }
     match Definition::parse(parser)? {
         Some(Definition::View(view)) => Ok(Explained::Query(view.query)),
         Some(_) => Err(SqlError::unsupported("EXPLAIN of this statement").into()),

@@ -46,6 +46,24 @@ pub(crate) fn query(sql: &str) -> Result<ast::Query, SqlError> {
     source.parse(|parser| Ok(*parser.parse_query()?))
 }
 
+/// The text of a `CREATE ... VIEW` from the view's name on.
+pub(crate) fn from_name_of_view(sql: &str) -> Result<&str, SqlError> {
+    let tokens = split(sql)?.pop().map(|it| it.tokens).unwrap_or_default();
+    let mut rest = tokens.iter().skip_while(|it| !is_word(it, "VIEW")).skip(1);
+    let is_conditional = rest
+        .clone()
+        .zip(["IF", "NOT", "EXISTS"])
+        .all(|(it, word)| is_word(it, word));
+    let name = rest.nth(if is_conditional { 3 } else { 0 });
+    let mut cursor = Cursor::new(sql);
+    cursor.advance(
+        name.ok_or_else(|| SqlError::internal("a view has no name"))?
+            .span
+            .start,
+    );
+    Ok(cursor.rest)
+}
+
 /// Refuses what the parser would accept although PostgreSQL 15 does not, or would not name.
 fn check_spellings(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
     for (at, token) in tokens.iter().enumerate() {

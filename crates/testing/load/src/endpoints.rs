@@ -40,6 +40,16 @@ pub struct Access {
 }
 
 impl Access {
+    /// That of the user whose token is in the environment, who trusts the authority in a `ca.pem`.
+    pub fn of_user(authority: &Path) -> Result<Self> {
+        let token = std::env::var(TOKEN_VARIABLE)
+            .with_context(|| format!("{TOKEN_VARIABLE} is not set"))?;
+        Ok(Self {
+            tls: Connector::trusting(authority)?,
+            token: token.into(),
+        })
+    }
+
     /// That of whoever can read the gateways' key.
     pub fn of_node(folder: &Credentials) -> Result<Self> {
         Ok(Self {

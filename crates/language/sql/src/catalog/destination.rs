@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use skewproof_query::{Alerting, Column, label_name};
-use sqlparser::ast::SqlOption;
+use sqlparser::ast::{self, SqlOption};
 
 use super::stream_text::name_of;
 use crate::bind::Binder;
 use crate::topic::{TopicOptions, take_string};
-use crate::{Destination, SqlError, Value};
+use crate::{Destination, Sink, SqlError, Value};
 
 /// The option that makes each kind of sink, and the others that may go with it.
 const KINDS: [(&str, &[&str]); 3] = [
@@ -22,6 +22,8 @@ const KINDS: [(&str, &[&str]); 3] = [
 const USAGE: &str = "a sink takes either webhook and perhaps headers, or kafka_topic and perhaps kafka_brokers, \
     or alertmanager, labels and perhaps for, keep_firing_for and headers";
 const ALERTS_PATH: &str = "/api/v2/alerts";
+/// Stands for an option's present value, which may be a secret.
+const HIDDEN: &str = "hidden";
 const MAX_ALERTMANAGERS: usize = 8;
 /// These say where a request goes and how it is framed, so they are not for a user to choose.
 const OWN_HEADERS: [&str; 7] = [
@@ -35,7 +37,7 @@ const OWN_HEADERS: [&str; 7] = [
 ];
 const MAX_HEADER_BYTES: usize = 16 << 10;
 
-pub(super) type Headers = Vec<(String, String)>;
+type Headers = Vec<(String, String)>;
 
 fn invalid(message: impl Into<String>) -> SqlError {
     SqlError::new("22023", message.into())
@@ -59,6 +61,91 @@ pub(super) fn destination(mut options: Vec<SqlOption>) -> Result<(Destination, H
         Destination::Topic(Box::new(topic.ok_or_else(|| invalid(USAGE))?))
     };
     Ok((destination, headers))
+}
+
+/// The names and values of a sink's options, and whether each may be a secret.
+fn options_of(sink: &Sink) -> Vec<(&'static str, String, bool)> {
+    let mut all = match &sink.destination {
+        Destination::Webhook(url) => vec![("webhook", url.clone(), true)],
+        Destination::Topic(topic) => {
+            let brokers = topic.brokers.clone().map(|it| ("kafka_brokers", it, false));
+            [("kafka_topic", topic.name.clone(), false)]
+                .into_iter()
+                .chain(brokers)
+                .collect()
+        }
+        Destination::Alertmanager(rule) => {
+            let urls = Vec::from_iter(rule.urls.iter().map(|it| it.trim_end_matches(ALERTS_PATH)));
+            let is_secret = |url: &&str| {
+                url.split_once("://").map(|it| it.1) != Some(Destination::host_of(url))
+            };
+            let fixed = rule
+                .fixed_labels
+                .iter()
+                .map(|(name, value)| format!("{name}={value}"));
+            let labels = Vec::from_iter(rule.label_columns.iter().cloned().chain(fixed));
+            let times = [
+                ("for", rule.for_ms),
+                ("keep_firing_for", rule.keep_firing_for_ms),
+            ];
+            let times = times.into_iter().filter(|it| it.1 > 0);
+            [
+                ("alertmanager", urls.join(", "), urls.iter().any(is_secret)),
+                ("labels", labels.join(", "), false),
+            ]
+            .into_iter()
+            .chain(times.map(|(name, ms)| (name, format!("{} seconds", ms as f64 / 1e3), false)))
+            .collect()
+        }
+    };
+    let headers = Vec::from_iter(
+        sink.headers
+            .iter()
+            .map(|(name, value)| format!("{name}: {value}")),
+    );
+    all.extend((!headers.is_empty()).then(|| ("headers", headers.join("\n"), true)));
+    all
+}
+
+/// A sink's options as any reader may see them.
+pub(super) fn shown(sink: &Sink) -> String {
+    let option = |(name, value, is_secret): (_, String, _)| {
+        let value = if is_secret { HIDDEN } else { &value };
+        format!("{name} = '{}'", value.replace('\'', "''"))
+    };
+    Vec::from_iter(options_of(sink).into_iter().map(option)).join(", ")
+}
+
+/// `options`, with the present value of `sink` for each secret that is given as [`HIDDEN`].
+pub(super) fn revealed(
+    mut options: Vec<SqlOption>,
+    sink: Option<&Sink>,
+) -> Result<Vec<SqlOption>, SqlError> {
+    let text = |it: &str| ast::Expr::value(ast::Value::SingleQuotedString(it.into()));
+    let (present, mut keeps_headers) = (sink.map(options_of).unwrap_or_default(), false);
+    for option in &mut options {
+        let name = name_of(option);
+        if let SqlOption::KeyValue { value, .. } = option
+            && *value == text(HIDDEN)
+            && ["webhook", "alertmanager", "headers"].contains(&&*name)
+        {
+            let known = present.iter().find(|it| it.0 == name);
+            let missing = || {
+                invalid(format!(
+                    "{name} has no value yet that '{HIDDEN}' could stand for"
+                ))
+            };
+            *value = text(&known.ok_or_else(missing)?.1);
+            keeps_headers |= name == "headers";
+        }
+    }
+    // Otherwise a secret could be had by sending it elsewhere.
+    if let Some(sink) = sink.filter(|_| keeps_headers)
+        && destination(options.clone())?.0.public() != sink.destination.public()
+    {
+        return Err(invalid("give the headers again for another host"));
+    }
+    Ok(options)
 }
 
 fn checked_url(url: String, option: &str) -> Result<String, SqlError> {

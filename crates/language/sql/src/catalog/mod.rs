@@ -1,6 +1,7 @@
 //! What CREATE, ALTER and DROP do to a [`Catalog`].
 
 mod alter;
+mod applying;
 mod columns;
 mod declare;
 mod destination;
@@ -22,6 +23,7 @@ use std::sync::Arc;
 use sqlparser::ast;
 
 use self::alter::Alter;
+pub use self::applying::{definitions, statements_for};
 pub(crate) use self::names::Names;
 pub use self::origins::origins_definition;
 pub use self::outdated::{named_views, renewing_text, why_outdated};
@@ -122,6 +124,7 @@ impl Define for Catalog {
                 self,
                 self.view(name).ok_or_else(|| SqlError::no_relation(name))?,
             )),
+            Explained::Definitions(_) => Err(SqlError::internal("definitions are no view")),
             Explained::Query(query) => {
                 if let Ok(select) = syntax::select(query)
                     && let [from] = &select.from[..]

@@ -3,22 +3,24 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use sqlparser::ast::SqlOption;
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 
-use super::destination::{Headers, check_labels, destination};
+use super::destination::{check_labels, destination, revealed};
 use super::{Catalog, Define, Kind, Steps, wrong_kind};
 use crate::tokens::{Unparsed, is_word, parse_word};
-use crate::{Defined, Destination, OUTBOX, Sink, SqlError, syntax};
+use crate::{Defined, OUTBOX, Sink, SqlError, syntax};
 
 /// The gateway's `outbox.rs` says what they hold.
 const OUTBOX_COLUMNS: &str = "sink BIGINT, number BIGINT, body TEXT, reached BIGINT, backlog BIGINT, \
     gateway TEXT, error TEXT, gaps BIGINT, PRIMARY KEY (sink, number)";
 
 pub(crate) enum SinkStatement {
-    /// The sink has no id yet.
     Create {
-        sink: Sink,
+        name: String,
+        view: String,
+        options: Vec<SqlOption>,
         if_not_exists: bool,
     },
     Alter {
@@ -35,7 +37,7 @@ pub(crate) enum SinkStatement {
 pub(crate) enum Alteration {
     Pause,
     Resume,
-    SendTo(Destination, Headers),
+    SendTo(Vec<SqlOption>),
 }
 
 impl SinkStatement {
@@ -64,17 +66,11 @@ impl SinkStatement {
         let name = syntax::relation_name(&parser.parse_object_name(false)?)?;
         parser.expect_keyword_is(Keyword::FROM)?;
         let view = syntax::relation_name(&parser.parse_object_name(false)?)?;
-        let (destination, headers) = destination(parser.parse_options(Keyword::WITH)?)?;
+        let options = parser.parse_options(Keyword::WITH)?;
         Ok(Self::Create {
-            sink: Sink {
-                id: 0,
-                name,
-                view,
-                destination,
-                headers,
-                partition: None,
-                is_paused: false,
-            },
+            name,
+            view,
+            options,
             if_not_exists,
         })
     }
@@ -87,8 +83,7 @@ impl SinkStatement {
         } else if parse_word(parser, "RESUME") {
             Alteration::Resume
         } else if parser.peek_keyword(Keyword::SET) {
-            let (destination, headers) = destination(parser.parse_options(Keyword::SET)?)?;
-            Alteration::SendTo(destination, headers)
+            Alteration::SendTo(parser.parse_options(Keyword::SET)?)
         } else {
             return Err(SqlError::unsupported("ALTER SINK other than PAUSE, RESUME or SET").into());
         };
@@ -103,9 +98,21 @@ impl SinkStatement {
         let mut defined = Defined::default();
         match self {
             Self::Create {
-                sink,
+                name,
+                view,
+                options,
                 if_not_exists,
             } => {
+                let (destination, headers) = destination(revealed(options, None)?)?;
+                let sink = Sink {
+                    id: 0,
+                    name,
+                    view,
+                    destination,
+                    headers,
+                    partition: None,
+                    is_paused: false,
+                };
                 defined.tag = "CREATE SINK".into();
                 if !catalog.sinks.contains_key(&sink.name) {
                     defined.sink = Some(create(catalog, sink)?);
@@ -123,7 +130,7 @@ impl SinkStatement {
             } => {
                 defined.tag = "ALTER SINK".into();
                 match catalog.sinks.get_mut(&name) {
-                    Some(sink) => defined.sink = alter(sink, alteration),
+                    Some(sink) => defined.sink = alter(sink, alteration)?,
                     None if if_exists => {}
                     None => return Err(no_sink(&name)),
                 }
@@ -158,20 +165,21 @@ fn no_sink(name: &str) -> SqlError {
 }
 
 /// Returns the sink if it has been given a destination.
-fn alter(shared: &mut Arc<Sink>, alteration: Alteration) -> Option<Arc<Sink>> {
+fn alter(shared: &mut Arc<Sink>, alteration: Alteration) -> Result<Option<Arc<Sink>>, SqlError> {
     let sink = Arc::make_mut(shared);
     match alteration {
         Alteration::Pause => sink.is_paused = true,
         Alteration::Resume => sink.is_paused = false,
-        Alteration::SendTo(destination, headers) => {
+        Alteration::SendTo(options) => {
+            let (destination, headers) = destination(revealed(options, Some(sink))?)?;
             // Other addresses may lead to the same brokers.
             let is_same_topic = destination.public() == sink.destination.public();
             sink.partition = sink.partition.filter(|_| is_same_topic);
             (sink.destination, sink.headers) = (destination, headers);
-            return Some(shared.clone());
+            return Ok(Some(shared.clone()));
         }
     }
-    None
+    Ok(None)
 }
 
 fn create(catalog: &mut Catalog, sink: Sink) -> Result<Arc<Sink>, SqlError> {

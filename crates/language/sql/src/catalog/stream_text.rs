@@ -43,6 +43,17 @@ impl StreamText {
         })
     }
 
+    /// Whether both would create the same, however they are spelled.
+    pub fn is_like(&self, other: &Self) -> Result<bool, SqlError> {
+        let plain = |text: &Self| {
+            Ok::<_, SqlError>(Stream {
+                sql: String::new(),
+                ..text.compile()?
+            })
+        };
+        Ok(plain(self)? == plain(other)?)
+    }
+
     /// The index of the column with this name.
     pub fn position(&self, name: &str) -> Option<usize> {
         self.columns

@@ -1,0 +1,24 @@
+# Views in git
+
+## The problem
+
+`dbt run` passed without deploying an edited model, since it sends only `REFRESH` for a materialized view that exists. `--full-refresh` dropped the view, and other teams' views with it.
+The engine could already replace a view with no gap. Nothing worked out when to.
+
+## Where the comparison lives
+
+| Place | Why, or why not |
+|---|---|
+| `CREATE OR REPLACE` skips an unchanged view | Replacing a view with its own text is how an upgrade compiles it again. |
+| The command line compares texts | It cannot see a sink's secrets or options that `ALTER` has changed, and dbt would need a second copy in Jinja. |
+| **The gateway, as `EXPLAIN DEFINITIONS`** | Chosen. It is a pure function of the catalog and the script, and tries each statement on a copy, so the dry run is the real compiler. Both clients only run what it prints. |
+
+Statements that fail are tried again after the others. That finds an order without a second resolver of names.
+
+`apply` drops nothing. A folder cannot say whether a view that it lacks was deleted or is another team's, and a dropped view may be the only record of trimmed input.
+
+## What remains
+
+- dbt needs one file of macros. Without it, the gateway never sees the edited text.
+- A reader can have a guess at a sink's whole URL and headers confirmed, since the right guess needs no statement. That is no easier than trying it on the webhook, only quieter.
+- Two views that must change together, as when a column is renamed in both, take two rounds.
