@@ -16,8 +16,8 @@ use clap::Parser;
 use futures::FutureExt;
 use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Plan, Planner, Situation, Traffic};
-use skewproof_query::Catalog;
 use skewproof_query::plan::Source;
+use skewproof_query::{Catalog, Selection};
 use skewproof_serve::{Cells, Standing, aggregate, select};
 use skewproof_sql::Define;
 use support::{Cost, Grid, Kept, cpu_time, deliver, query, selection};
@@ -34,6 +34,9 @@ struct Args {
     view: String,
     #[arg(long, default_value_t = 200)]
     cells: usize,
+    /// Events a second.
+    #[arg(long, default_value_t = Settings::default().rate)]
+    rate: u64,
     /// Seconds of the feed to load first.
     #[arg(long, default_value_t = 15)]
     loaded: u64,
@@ -49,9 +52,12 @@ struct Args {
     /// Seconds of the feed between those measurements.
     #[arg(long, default_value_t = 60)]
     gap: u64,
-    /// Only the dashboards whose SQL has this in it.
+    /// Only the dashboards whose SQL has this in it. Several are measured one after another.
     #[arg(long, default_value = "")]
-    only: String,
+    only: Vec<String>,
+    /// Leave out the measurements of new cells and of one-off reads.
+    #[arg(long)]
+    no_reads: bool,
     #[command(flatten)]
     feed: Settings,
 }
@@ -243,9 +249,59 @@ fn measure_aggregates(catalog: &Catalog, grid: &Grid, view: &str) {
     }
 }
 
+fn measure_subscriptions(
+    args: &Args,
+    feed: &Feed,
+    grid: &mut Grid,
+    selections: Vec<Selection>,
+    now: &mut u64,
+) {
+    let mut standing = Standing::new(selections[0].view.clone());
+    let mut readers = Vec::from_iter(selections.into_iter().map(|it| standing.subscribe(it, 0)));
+    let mut advance = |grid: &Grid| {
+        let figures = measure(grid, || grid.advance(&mut standing).expect("nothing fails"));
+        // Readers have tasks of their own, which the next round does not wait for.
+        for reader in &mut readers {
+            let update = reader.next().now_or_never().expect("published");
+            update.expect("no error");
+        }
+        figures
+    };
+    print_heading();
+    print("all connect", &advance(grid));
+    for repeat in 0..=args.repeats {
+        let mut version = |micros| {
+            load(feed, grid, *now..*now + micros);
+            *now += micros;
+            advance(grid)
+        };
+        for _ in 0..args.gap * repeat.min(1) {
+            version(SECOND);
+        }
+        // These clear up after the long version before them.
+        for _ in 0..2 {
+            version(args.version_ms * 1000);
+        }
+        let samples = Vec::from_iter((0..args.versions).map(|_| version(args.version_ms * 1000)));
+        println!("at second {}", *now / SECOND);
+        summarise(&samples);
+    }
+    for (name, cells) in [("five new cells", 5), ("all cells new", args.cells)] {
+        if args.no_reads {
+            break;
+        }
+        (grid.identities.iter_mut().take(cells)).for_each(|identity| *identity += 1);
+        grid.seal(1);
+        print(name, &advance(grid));
+    }
+}
+
 fn main() {
     let args = Args::parse();
-    let feed = Feed::new(args.feed.clone());
+    let feed = Feed::new(Settings {
+        rate: args.rate,
+        ..args.feed.clone()
+    });
     let mut catalog = Catalog::default();
     catalog
         .apply_all(args.feed.schema())
@@ -262,44 +318,15 @@ fn main() {
         .for_each(|second| load(&feed, &mut grid, second * SECOND..(second + 1) * SECOND));
 
     let (queries, poll) = dashboards(&feed, &args.view);
-    let mut standing = Standing::new(view);
-    let chosen = queries.iter().filter(|sql| sql.contains(&args.only));
-    let mut readers: Vec<_> = chosen
-        .map(|sql| standing.subscribe(selection(&catalog, sql), 0))
-        .collect();
-    let mut advance = |grid: &Grid| {
-        let figures = measure(grid, || grid.advance(&mut standing).expect("nothing fails"));
-        // Readers have tasks of their own, which the next round does not wait for.
-        for reader in &mut readers {
-            let update = reader.next().now_or_never().expect("published");
-            update.expect("no error");
-        }
-        figures
-    };
-    print_heading();
-    print("all connect", &advance(&grid));
     let mut now = args.loaded * SECOND;
-    for repeat in 0..=args.repeats {
-        let mut version = |micros| {
-            load(&feed, &mut grid, now..now + micros);
-            now += micros;
-            advance(&grid)
-        };
-        for _ in 0..args.gap * repeat.min(1) {
-            version(SECOND);
-        }
-        // These clear up after the long version before them.
-        for _ in 0..2 {
-            version(args.version_ms * 1000);
-        }
-        let samples = Vec::from_iter((0..args.versions).map(|_| version(args.version_ms * 1000)));
-        println!("at second {}", now / SECOND);
-        summarise(&samples);
+    for only in &args.only {
+        println!("dashboards with {only:?}");
+        let chosen = queries.iter().filter(|sql| sql.contains(only));
+        let selections = chosen.map(|sql| selection(&catalog, sql)).collect();
+        measure_subscriptions(&args, &feed, &mut grid, selections, &mut now);
     }
-    for (name, cells) in [("five new cells", 5), ("all cells new", args.cells)] {
-        (grid.identities.iter_mut().take(cells)).for_each(|identity| *identity += 1);
-        grid.seal(1);
-        print(name, &advance(&grid));
+    if args.no_reads {
+        return;
     }
     let read = |sql: &str| {
         select(&selection(&catalog, sql), &grid, &())
