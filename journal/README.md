@@ -75,6 +75,7 @@ These twelve explain most of the design. Read them in this order.
 - [Several workers in one process](workers-in-one-process.md): parcels, shared threads, and what must treat them as failing together.
 - [The stages of staleness](stages-of-staleness.md): where a version's time goes, what collapsing memory stalled, and the first runs of an old view.
 - [Why an old view is stale](old-views.md): the work that grew with a view's age.
+- [Ranking a crowd by its factors](late-multiplication.md): how a top-N by a count or a sum stays cheap among ties that all grow.
 
 ### Reads and subscriptions
 

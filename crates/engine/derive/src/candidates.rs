@@ -67,7 +67,7 @@ impl Relevance {
     }
 
     fn heavy_key_matters(&self, key: HeavyKey<'_>, old: Reading<'_>) -> bool {
-        let Some(earlier) = key.earlier(old) else {
+        let Some(earlier) = key.at(old) else {
             return true;
         };
         let is_sound = |key: HeavyKey<'_>| key.has_records() && !key.has_failed();

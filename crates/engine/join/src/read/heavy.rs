@@ -16,8 +16,8 @@ use crate::storage::{Block, Row};
 /// A key that is heavy at some version.
 #[derive(Clone, Copy)]
 pub struct HeavyKey<'a> {
-    reading: Reading<'a>,
-    at: HeavyAt<'a>,
+    pub(super) reading: Reading<'a>,
+    pub(super) at: HeavyAt<'a>,
 }
 
 /// What the changes to a heavy key can have done to one measure of the entries under it.
@@ -39,7 +39,7 @@ impl<'a> Reading<'a> {
     }
 
     /// A root row's coefficients at this version, each with its key.
-    fn terms(self, root: u32) -> impl Iterator<Item = (HeavyAt<'a>, Row<'a>)> {
+    pub(super) fn terms(self, root: u32) -> impl Iterator<Item = (HeavyAt<'a>, Row<'a>)> {
         let (heavy, version) = (&self.cell.heavy, self.version());
         heavy.terms(root).iter().filter_map(move |term| {
             let key = heavy.get(term.slot).at(version)?;
@@ -158,8 +158,8 @@ impl<'a> HeavyKey<'a> {
         Some((cell.dictionary.boxes()).value(heavy.key[column], heavy.operand.types[column]))
     }
 
-    /// The same key at an earlier version, if it was heavy already.
-    pub fn earlier(&self, reading: Reading<'a>) -> Option<Self> {
+    /// The same key at another version, if it is heavy there.
+    pub fn at(&self, reading: Reading<'a>) -> Option<Self> {
         let at = self.at.heavy.at(reading.version())?;
         Some(Self { reading, at })
     }

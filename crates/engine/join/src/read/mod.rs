@@ -11,6 +11,7 @@ mod heavy;
 mod measure;
 mod rows;
 mod succession;
+mod terms;
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
@@ -204,11 +205,7 @@ impl<'a> Reading<'a> {
         let (lookup, key) = usable
             .filter(|(_, key)| !key.is_empty())
             .max_by_key(|(_, key)| key.len())?;
-        let rows: Vec<_> = table
-            .walk(lookup, &key)
-            .take(limit.saturating_add(1))
-            .collect();
-        (rows.len() <= limit).then_some(rows)
+        (table.count_under(lookup, &key) <= limit).then(|| table.walk(lookup, &key).collect())
     }
 
     /// Those of the root factor's rows that exist at this version and match.

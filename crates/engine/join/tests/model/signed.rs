@@ -125,10 +125,7 @@ impl Churn {
             new.frozen_ids_under(side, &rows, |_, _| true, |_, id| ids.push(id));
         }
         for key in new.heavy_keys() {
-            if key
-                .earlier(old)
-                .is_none_or(|then| key.has_changed_since(then))
-            {
+            if key.at(old).is_none_or(|then| key.has_changed_since(then)) {
                 ids.extend(key.ids());
             }
         }

@@ -151,10 +151,7 @@ fn replacing_a_heavy_keys_row_writes_no_root_row_and_leaves_old_versions_readabl
         let [old, new] = [version - 2, version].map(|at| cell.at(at).expect("retained"));
         assert!(new.changed_ids(old).is_empty());
         let key = new.heavy_keys().next().expect("a heavy key");
-        let (before, measure) = key
-            .earlier(old)
-            .zip(new.aggregate_measure(0))
-            .expect("both");
+        let (before, measure) = key.at(old).zip(new.aggregate_measure(0)).expect("both");
         assert!(matches!(
             key.effect_since(before, &measure),
             Effect::Unbounded

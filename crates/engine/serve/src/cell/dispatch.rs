@@ -9,7 +9,7 @@ use crate::cell::local::{GroupHandle, HashedRows, Local};
 use crate::cell::watch::{Watch, listing};
 use crate::protocol::WatchId;
 use crate::protocol::key_hash::{hash_columns, hash_fingerprints, hash_key};
-use crate::ranking::{Observer, Ranking, Reminders, Scales, Want};
+use crate::ranking::{Cause, Observer, Ranking, Reminders, Scales, Want};
 
 /// The observer of a pass, for the watches in some directories.
 pub(crate) struct Pass<'a> {
@@ -25,6 +25,7 @@ pub(crate) struct Pass<'a> {
     /// Whether every watch [lists everything](listing), and whether the rows are the keys.
     is_listing: bool,
     shows_keys: bool,
+    cause: Cause,
     key: Row,
     // Columns that are used again for each stride.
     fingerprints: Vec<Vec<u64>>,
@@ -36,6 +37,8 @@ pub(crate) struct Pass<'a> {
 
 struct Audience<'a> {
     directories: &'a mut [Directory],
+    /// The one watch that is visited, if not all are.
+    only: Option<WatchId>,
     /// Gains each watch that may have something to report.
     dirty: &'a mut Vec<WatchId>,
     /// Only saves an allocation.
@@ -56,7 +59,9 @@ impl Audience<'_> {
             self.positions.sort_unstable();
             self.positions.dedup();
             for &position in &self.positions {
-                if let Some(watch) = &mut directory.watches[position] {
+                if let Some(watch) = &mut directory.watches[position]
+                    && self.only.is_none_or(|id| id == watch.id)
+                {
                     let was_dirty = watch.is_dirty;
                     visit(watch);
                     (self.dirty).extend((watch.is_dirty && !was_dirty).then_some(watch.id));
@@ -82,10 +87,12 @@ impl<'a> Pass<'a> {
             shows_keys: is_listing && listing::shows_keys(local.view),
             audience: Audience {
                 directories,
+                only: None,
                 dirty,
                 positions: Vec::new(),
             },
             followed,
+            cause: Cause::Bound,
             prefiltered: 0,
             seen: 0,
             reported: 0,
@@ -98,6 +105,12 @@ impl<'a> Pass<'a> {
         }
     }
 
+    /// Leaves the other watches alone. Once one has settled, the gateway expects no more of it at that version.
+    pub fn only_for(mut self, watch: WatchId) -> Self {
+        self.audience.only = Some(watch);
+        self
+    }
+
     fn read_key(&mut self, entry: Entry<'_>) {
         for (key, value) in self.key.iter_mut().enumerate() {
             *value = entry.key_value(key);
@@ -106,6 +119,10 @@ impl<'a> Pass<'a> {
 }
 
 impl Observer for Pass<'_> {
+    fn expect(&mut self, cause: Cause) {
+        self.cause = cause;
+    }
+
     fn prefilter(&mut self, roots: &RootRows<'_>, scales: &Scales, wanted: &mut [bool]) {
         self.prefiltered += wanted.len();
         if self.is_listing {
@@ -117,6 +134,9 @@ impl Observer for Pass<'_> {
         hash_columns(&self.fingerprints, wanted.len(), &mut self.group_hashes);
         self.followed
             .prefilter(&self.group_hashes, &mut self.passed, wanted);
+        if self.cause == Cause::Change {
+            (self.followed).prefilter_mirrored(&self.group_hashes, &mut self.passed, wanted);
+        }
         let rows = HashedRows {
             roots,
             scales,
@@ -199,7 +219,8 @@ impl Observer for Pass<'_> {
         let hash = hash_key(&self.key, seed);
         let fingerprint = |key: usize| self.key[key].fingerprint(seed);
         self.audience.visit(fingerprint, |watch| {
-            let is_followed = self.followed.may_have_for(watch.id, hash);
+            let is_followed = self.followed.may_have_for(watch.id, hash)
+                || self.followed.may_mirror(watch.id, hash);
             watch.observe_vanished(&self.local, old.id(), &self.key, is_followed);
         });
     }

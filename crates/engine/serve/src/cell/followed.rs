@@ -61,6 +61,9 @@ impl Group {
 pub(crate) struct Followed {
     groups: HashTable<Group>,
     bloom: BloomFilter,
+    /// The hashes of the mirrored groups. They may be very many, so they take no more room than that.
+    mirrored: HashTable<(u64, WatchId)>,
+    mirrored_bloom: BloomFilter,
     /// Whether two spanning groups have shared a hash, so that the wrong one's key may have been removed.
     has_collided: bool,
 }
@@ -72,6 +75,29 @@ impl Followed {
         for &position in &*passed {
             let hash = hashes[position];
             wanted[position] |= (self.groups.find(hash, |held| held.hash == hash)).is_some();
+        }
+    }
+
+    /// The same for the groups that some watch may mirror.
+    pub fn prefilter_mirrored(&self, hashes: &[u64], passed: &mut Vec<usize>, wanted: &mut [bool]) {
+        self.mirrored_bloom.pass(hashes, passed);
+        for &position in &*passed {
+            let hash = hashes[position];
+            wanted[position] |= self.mirrored.find(hash, |held| held.0 == hash).is_some();
+        }
+    }
+
+    pub fn may_mirror(&self, watch: WatchId, hash: u64) -> bool {
+        (self.mirrored.find(hash, |held| *held == (hash, watch))).is_some()
+    }
+
+    /// Groups that share a hash each get an entry.
+    pub fn set_mirrored(&mut self, watch: WatchId, hash: u64, is_mirrored: bool) {
+        if is_mirrored {
+            (self.mirrored).insert_unique(hash, (hash, watch), |held| held.0);
+            (self.mirrored_bloom).add(hash, self.mirrored.iter().map(|held| held.0));
+        } else if let Ok(entry) = (self.mirrored).find_entry(hash, |held| *held == (hash, watch)) {
+            entry.remove();
         }
     }
 
@@ -125,7 +151,10 @@ impl Followed {
 
     /// One for each group. It is for every entry if the group's key is not known.
     pub fn wants(&self) -> impl Iterator<Item = Want> {
-        self.groups.iter().map(|group| self.want(group))
+        let mirrored = (!self.mirrored.is_empty()).then(Want::default);
+        mirrored
+            .into_iter()
+            .chain(self.groups.iter().map(|group| self.want(group)))
     }
 
     /// The same for only those with margins. They have no floor, and no reminder for leaving a band.
@@ -151,6 +180,9 @@ impl Followed {
     pub fn close(&mut self, watches: &BTreeSet<WatchId>) {
         if !watches.is_empty() {
             self.groups.retain(|held| !watches.contains(&held.watch));
+            self.mirrored.retain(|held| !watches.contains(&held.1));
+            self.mirrored
+                .shrink_to(2 * self.mirrored.len(), |held| held.0);
         }
     }
 

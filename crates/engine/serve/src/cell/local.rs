@@ -45,6 +45,14 @@ impl Local<'_> {
         self.view.keys.len() > self.view.group_keys
     }
 
+    /// Whether each group is one entry, which an index finds.
+    pub fn can_mirror(&self) -> bool {
+        !self.has_distinct()
+            && self
+                .reading
+                .is_indexed(&Vec::from_iter(0..self.view.group_keys))
+    }
+
     /// How many cells a group may lie in, given the fingerprint of each of its keys.
     #[inline]
     pub fn span(&self, fingerprint: impl Fn(usize) -> u64) -> usize {

@@ -45,6 +45,7 @@ use crate::protocol::aggregate::{AggregatePage, AggregatePass};
 use crate::protocol::packed_rows::PackedRows;
 use crate::protocol::parts::PartList;
 use crate::protocol::search::{Outcome, Search};
+use crate::ranking::mirror::Formulas;
 use crate::ranking::rank::Rank;
 use crate::ranking::tally::{Announcements, Margin};
 
@@ -100,6 +101,10 @@ pub(crate) struct Following {
     pub margins: Vec<Option<Margin>>,
     /// Groups that lose their margins. This too comes before anything is begun.
     pub margins_ended: Vec<(WatchId, u64)>,
+    /// The watch of each group that is [mirrored](crate::ranking::mirror) from now on, or that no longer is.
+    pub mirrored: Vec<(WatchId, bool)>,
+    /// The keys of those groups, one after another.
+    pub mirrored_keys: Vec<Value>,
 }
 
 /// How much of a scan one request asks for. A cell scans from its newest entry down, and stops early
@@ -195,6 +200,8 @@ pub(crate) struct Answer {
     pub rest: Option<u32>,
     /// About how many entries the cell has. It only guides the choice of how parts are reported.
     pub entries: u32,
+    /// Whether its groups may share side rows or heavy keys, and can be mirrored.
+    pub has_shared_factors: bool,
     /// For each scope, one count for each SQLSTATE, if they were asked for.
     pub failed_records: Vec<(Scope, Vec<FailureCount>)>,
     /// The errors that fail only some of the views that are read from this shared one.
@@ -229,6 +236,8 @@ pub(crate) struct WatchReport {
     pub nominees: Vec<(Key, Rank)>,
     /// Changes to the ceilings of tallied parts.
     pub ceilings: Announcements,
+    /// Changes to the formulas of mirrored parts.
+    pub formulas: Formulas,
     /// The cell had more candidates than the depth allows, and tightened its own threshold to this.
     pub threshold: Option<Rank>,
     /// Whether a subscription's watch is waiting for a scan, if that has changed. Until the scan has
@@ -255,7 +264,7 @@ impl WatchReport {
     /// How many groups it mentions.
     pub fn len(&self) -> usize {
         let groups = self.rows.len() + self.packed.len() + self.parts.len();
-        groups + self.nominees.len() + self.ceilings.len()
+        groups + self.nominees.len() + self.ceilings.len() + self.formulas.len()
     }
 }
 

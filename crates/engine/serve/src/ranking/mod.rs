@@ -8,9 +8,11 @@
 //! | `pass` | one pass over a cell's changes that finds the entries whose bounds matter |
 //! | `reminders` | the entries that a pass must offer again after small changes, and when |
 //! | `tally` | bounds on sums and counts that are spread over several cells |
+//! | `mirror` | the factors of a crowd's sums, which the gateway multiplies |
 
 mod extremes;
 mod interest;
+pub(crate) mod mirror;
 mod pass;
 pub(crate) mod rank;
 mod reminders;
@@ -19,7 +21,7 @@ mod scorer;
 pub(crate) mod tally;
 
 pub use interest::Want;
-pub use pass::{ChangeFilter, Observer, Offers};
+pub use pass::{Cause, ChangeFilter, Observer, Offers};
 pub use reminders::Reminders;
 pub use score::{Ranked, Ranking};
 pub use scorer::{Scales, Scorer, Scores};

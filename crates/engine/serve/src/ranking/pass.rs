@@ -53,8 +53,20 @@ use super::reminders::{Agenda, Reminders};
 use super::scorer::band_top;
 use super::{Ranked, Ranking, Scales, Scorer};
 
+/// Why some entries are offered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cause {
+    /// Their own rows or heavy keys may be others than before, or a reminder is due.
+    Change,
+    /// At most the values of their sides and heavy keys have changed, so only their bounds may be news.
+    Bound,
+}
+
 /// What a pass shows entries to.
 pub trait Observer {
+    /// Learns why the next rows are prefiltered.
+    fn expect(&mut self, _cause: Cause) {}
+
     /// Sets `wanted` for each row whose entry it must be shown. That must not depend on a side
     /// factor, other than through [`Scorer::upper_bound`].
     fn prefilter(&mut self, roots: &RootRows<'_>, scales: &Scales, wanted: &mut [bool]);
@@ -111,10 +123,14 @@ pub struct ChangeFilter {
 pub struct Offers {
     /// These may repeat. Few are wanted, so repeats are cheaper to drop after the prefilter.
     changed: Vec<u32>,
+    /// The same, for those that are offered only for their [bounds](Cause::Bound).
+    risen: Vec<u32>,
     wanted: Vec<u32>,
     /// Each stride of these is prefiltered only when those before it have been shown, so that what
     /// the observer sees can make it want less.
     in_turn: Vec<u32>,
+    /// Whether any of those may be offered for a [change](Cause::Change).
+    have_changed: bool,
 }
 
 impl Offers {
@@ -126,9 +142,19 @@ impl Offers {
         }
     }
 
+    /// The same, to be offered as if they had changed.
+    pub fn of_changed(ids: Vec<u32>) -> Self {
+        Self {
+            have_changed: true,
+            ..Self::of(ids)
+        }
+    }
+
     /// Whether all have been offered.
     pub fn is_empty(&self) -> bool {
-        self.changed.is_empty() && self.wanted.is_empty() && self.in_turn.is_empty()
+        [&self.changed, &self.risen, &self.wanted, &self.in_turn]
+            .iter()
+            .all(|ids| ids.is_empty())
     }
 }
 
@@ -157,9 +183,14 @@ impl ChangeFilter {
         to: &mut impl Observer,
     ) {
         let last = |ids: &mut Vec<u32>| ids.split_off(ids.len().saturating_sub(most.min(STRIDE)));
-        if !offers.changed.is_empty() {
-            self.prefilter(reading, &last(&mut offers.changed), to, &mut offers.wanted);
-            if offers.changed.is_empty() {
+        if !(offers.changed.is_empty() && offers.risen.is_empty()) {
+            let (ids, cause) = match offers.changed.is_empty() {
+                true => (last(&mut offers.risen), Cause::Bound),
+                false => (last(&mut offers.changed), Cause::Change),
+            };
+            to.expect(cause);
+            self.prefilter(reading, &ids, to, &mut offers.wanted);
+            if offers.changed.is_empty() && offers.risen.is_empty() {
                 offers.wanted.sort_unstable();
                 offers.wanted.dedup();
                 (offers.in_turn).retain(|id| offers.wanted.binary_search(id).is_err());
@@ -168,6 +199,11 @@ impl ChangeFilter {
             self.show(old, reading, &last(&mut offers.wanted), to);
         } else {
             let mut wanted = Vec::new();
+            to.expect(if offers.have_changed {
+                Cause::Change
+            } else {
+                Cause::Bound
+            });
             self.prefilter(reading, &last(&mut offers.in_turn), to, &mut wanted);
             if !wanted.is_empty() {
                 wanted.reverse();
@@ -199,20 +235,22 @@ impl ChangeFilter {
         let (measures, is_scaled) = self.prepare_scales(reading);
         let falls_matter = (self.rankings.iter()).any(|by| can_rise_as_counts_fall(reading, by));
         self.reminders.passes.begin();
-        let mut ids = reading.changed_ids(old);
+        let mut offers = Offers {
+            changed: reading.changed_ids(old),
+            ..Offers::default()
+        };
         for side in 1..reading.factors() {
             let wants_all = self.wants_all || measures.iter().any(|measure| measure.factor == side);
             let matters = |before, after| wants_all || (falls_matter && after < before);
-            self.add_ids_under(side, (old, reading), (matters, is_scaled), to, &mut ids);
+            self.add_ids_under(side, (old, reading), (matters, is_scaled), to, &mut offers);
+        }
+        if reading.version() > old.version() + 1 {
+            drop_repeats(&mut offers.changed, reading.ids());
         }
         // These may all have passed a threshold together, so it must be able to tighten among them.
-        let mut in_turn = self.ids_under_heavy_keys(old, reading, to);
-        in_turn.reverse();
-        Offers {
-            changed: ids,
-            wanted: Vec::new(),
-            in_turn,
-        }
+        (offers.in_turn, offers.have_changed) = self.ids_under_heavy_keys(old, reading, to);
+        offers.in_turn.reverse();
+        offers
     }
 
     /// Adds the ids that a side factor's changes between two versions call for. `matters` is given
@@ -224,7 +262,11 @@ impl ChangeFilter {
         (old, new): (Reading<'a>, Reading<'a>),
         (matters, is_scaled): (impl Fn(f64, f64) -> bool, bool),
         observer: &impl Observer,
-        ids: &mut Vec<u32>,
+        Offers {
+            changed: ids,
+            risen: bounded,
+            ..
+        }: &mut Offers,
     ) {
         let (mut rows, mut tops) = (Vec::new(), Vec::new());
         let (mut needed, mut fresh, mut risen) = (Vec::new(), Vec::new(), Vec::new());
@@ -235,7 +277,7 @@ impl ChangeFilter {
             let needs_all = matters(before, after) || row.has_failed();
             if needs_all || before == 0.0 || (is_scaled && after > before) {
                 rows.push(row);
-                tops.push((before, after));
+                tops.push((before, after, needs_all || before == 0.0));
                 match needs_all {
                     _ if !may_freeze => {}
                     true => needed.push(row),
@@ -248,8 +290,11 @@ impl ChangeFilter {
             new.expect_under(side, row, &ids[earlier..]);
         }
         new.ids_under(side, &rows, |position, id| {
-            ids.push(id);
-            let (before, after) = tops[position];
+            let (before, after, has_changed) = tops[position];
+            match has_changed {
+                true => ids.push(id),
+                false => bounded.push(id),
+            }
             if let Some(scale) = self.scales.0.get_mut(id as usize)
                 && before != after
             {
@@ -266,27 +311,32 @@ impl ChangeFilter {
         };
         new.frozen_ids_under(side, &needed, |_, _| true, |_, id| ids.push(id));
         add_wanted_ids(new, (side, fresh), |most| observer.wants(most), ids);
-        add_ids_that_may_matter(new, (side, &risen), may_matter, ids);
+        add_ids_that_may_matter(new, (side, &risen), may_matter, bounded);
         add_wanted_ids(
             new,
             (side, risen),
             |most| observer.wants_at_any_score(most),
-            ids,
+            bounded,
         );
     }
 
-    /// Once each, the ids that the changes to heavy keys between two versions call for. A key that
-    /// has become light needs none: its root rows were written then.
+    /// Once each, the ids that the changes to heavy keys between two versions call for, and whether any
+    /// is for a [change](Cause::Change).
     fn ids_under_heavy_keys<'a>(
         &mut self,
         old: Reading<'a>,
         new: Reading<'a>,
         observer: &impl Observer,
-    ) -> Vec<u32> {
+    ) -> (Vec<u32>, bool) {
         let (mut reminders, mut ids) = (std::mem::take(&mut self.reminders.heavy_keys), Vec::new());
+        // A key that has become light has had its root rows written, but only if something was pending.
+        for key in old.heavy_keys().filter(|key| key.at(new).is_none()) {
+            ids.extend(key.ids().filter(|id| *id < new.ids()));
+        }
+        let mut have_changed = !ids.is_empty();
         for key in new.heavy_keys() {
             let reminded = reminders.remove(&key.id());
-            let before = key.earlier(old);
+            let before = key.at(old);
             if before.is_some_and(|before| !key.has_changed_since(before)) {
                 (self.reminders.heavy_keys).extend(reminded.map(|it| (key.id(), it)));
                 continue;
@@ -306,6 +356,7 @@ impl ChangeFilter {
                 let mut rankings = self.rankings.iter();
                 self.wants_all || key.has_failed() || rankings.any(|by| matters(before, by))
             });
+            have_changed |= before.is_none() || key.has_failed();
             if needs_all {
                 ids.extend(key.ids());
             } else if let Some(mut waiting) = reminded {
@@ -316,7 +367,7 @@ impl ChangeFilter {
         }
         ids.sort_unstable();
         ids.dedup();
-        ids
+        (ids, have_changed)
     }
 
     /// Adds to `wanted` those of at most a stride of ids that the observer wants.
@@ -405,6 +456,25 @@ impl ChangeFilter {
     }
 }
 
+/// Sorts many ids, and leaves each hot one once. A reader that lags would otherwise look at a busy row again for
+/// every version that it has missed, and so fall further behind.
+fn drop_repeats(ids: &mut Vec<u32>, hot: u32) {
+    let words = hot.div_ceil(u64::BITS) as usize;
+    if ids.len() < words / 4 {
+        return;
+    }
+    let mut seen = vec![0_u64; words];
+    for id in ids.extract_if(.., |id| *id < hot) {
+        seen[(id / u64::BITS) as usize] |= 1 << (id % u64::BITS);
+    }
+    for (first, mut word) in (0..hot).step_by(u64::BITS as usize).zip(seen) {
+        while word != 0 {
+            ids.push(first + word.trailing_zeros());
+            word &= word - 1;
+        }
+    }
+}
+
 /// Whether a score is a side's count times a number that may be negative.
 fn can_rise_as_counts_fall(reading: Reading<'_>, ranking: &Ranking) -> bool {
     let Ranked::Aggregate(index) = ranking.by else {
@@ -418,4 +488,16 @@ fn can_rise_as_counts_fall(reading: Reading<'_>, ranking: &Ranking) -> bool {
 
 fn round_up(scale: f64) -> f32 {
     (scale as f32).next_up()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lagging_reader_is_offered_each_hot_id_once_and_keeps_the_frozen_ones() {
+        let mut ids = vec![129, 3, FIRST_FROZEN_ID, 64, 3, 129, 0];
+        drop_repeats(&mut ids, 130);
+        assert_eq!(ids, [FIRST_FROZEN_ID, 0, 3, 64, 129]);
+    }
 }

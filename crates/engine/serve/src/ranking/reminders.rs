@@ -34,6 +34,8 @@ pub struct Reminders {
     pub(crate) sides: f64,
     /// For the count of each heavy key that it is under.
     pub(crate) heavy_keys: f64,
+    /// The bits of the side factors whose changes do not matter.
+    pub(crate) ignored: u64,
 }
 
 impl Reminders {
@@ -41,11 +43,13 @@ impl Reminders {
     pub const NONE: Self = Self {
         sides: f64::INFINITY,
         heavy_keys: f64::INFINITY,
+        ignored: u64::MAX,
     };
 
     /// Every change to a side, and none to a heavy key.
     pub const SIDES: Self = Self {
         sides: 1.0,
+        ignored: 0,
         ..Self::NONE
     };
 
@@ -55,14 +59,27 @@ impl Reminders {
         ..Self::SIDES
     };
 
+    /// Every change to a side other than this one.
+    pub(crate) fn sides_but(side: Option<usize>) -> Self {
+        Self {
+            ignored: side.map_or(0, bit),
+            ..Self::SIDES
+        }
+    }
+
     /// Every change that either asks for.
     #[must_use]
     pub fn and(self, other: Self) -> Self {
         Self {
             sides: self.sides.min(other.sides),
             heavy_keys: self.heavy_keys.min(other.heavy_keys),
+            ignored: self.ignored & other.ignored,
         }
     }
+}
+
+fn bit(side: usize) -> u64 {
+    1_u64.unbounded_shl(side as u32)
 }
 
 /// Stands for the pass of a reminder that is never outdated, because its entry is under no heavy key.
@@ -163,7 +180,7 @@ impl Agenda {
             self.passes.shown.insert(entry.id(), pass);
         }
         if reminders.sides.is_finite() {
-            self.add_to_sides(entry, reminders.sides, pass);
+            self.add_to_sides(entry, reminders, pass);
         }
         let slack = reminders.heavy_keys;
         for key in keys.take_while(|_| slack.is_finite()) {
@@ -172,14 +189,14 @@ impl Agenda {
         }
     }
 
-    fn add_to_sides(&mut self, entry: Entry<'_>, slack: f64, pass: u32) {
+    fn add_to_sides(&mut self, entry: Entry<'_>, reminders: Reminders, pass: u32) {
+        let slack = reminders.sides;
         let needs_one =
             |row: &FactorRow<'_>| slack <= 1.0 || band_top(*row) > as_double(row.count());
         let sides = || {
-            (0..)
-                .zip(entry.rows())
-                .skip(1)
-                .filter(|(_, row)| needs_one(row))
+            (0..).zip(entry.rows()).skip(1).filter(|(side, row)| {
+                reminders.ignored & bit(*side as usize) == 0 && needs_one(row)
+            })
         };
         let share = match sides().count() {
             sharing @ 2.. if slack > 1.0 => slack.powf(1.0 / sharing as f64),

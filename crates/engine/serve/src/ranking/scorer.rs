@@ -138,7 +138,11 @@ impl Scorer {
         } else {
             (slack(scores.now), 1.0)
         };
-        Reminders { sides, heavy_keys }
+        Reminders {
+            sides,
+            heavy_keys,
+            ignored: 0,
+        }
     }
 
     /// The ranked value, if it is a key, a minimum or a maximum, and the root row alone gives it.

@@ -31,7 +31,8 @@
 //!
 //! Very many groups may lie between `(1 - s)T` and `T`. Such a group can be given a *margin* of its own
 //! instead of being followed. It then has no floor, and each of its ceilings is that margin above its
-//! part. So it is a suspect only if its ceilings add up to `T` itself.
+//! part. So it is a suspect only if its ceilings add up to `T` itself. Where groups share factors, they are
+//! [mirrored](super::mirror) instead.
 
 use std::hash::BuildHasher;
 
@@ -59,6 +60,20 @@ const MAX_CEILING: f64 = 1e300;
 /// A new ceiling is this many times its part's score.
 fn headroom(precision: u8) -> f64 {
     1.0 + 2.0 / f64::from(precision)
+}
+
+/// About what the ceilings of parts with these scores would add up to, in a view with so many cells.
+pub(crate) fn bound_of_parts(
+    scores: impl Iterator<Item = f64>,
+    threshold: f64,
+    precision: u8,
+    cells: usize,
+) -> f64 {
+    let slack = threshold / f64::from(precision);
+    let announced = scores.filter(|score| *score > slack / cells as f64);
+    announced
+        .map(|score| (score * headroom(precision)).max(slack / LOWEST_CEILINGS))
+        .sum()
 }
 
 /// A tally's threshold can be lowered to this share of the highest that it has been.
@@ -90,7 +105,7 @@ impl Margin {
 /// What the ceilings of a group must add up to for it to be a suspect.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Bar {
-    usual: f64,
+    pub usual: f64,
     /// For a group that has a margin.
     pub strict: f64,
 }
@@ -233,11 +248,22 @@ impl Ceilings {
         }
     }
 
+    /// Withdraws the ceiling of a part that is mirrored, and passes over it whatever its score, unless that is
+    /// infinite. Returns whether it may not have been so already.
+    pub fn suspend(&mut self, id: u32, out: &mut Announcements) -> bool {
+        let is_new = self.skip_bound(id) != f64::INFINITY;
+        self.withdraw(id, out);
+        if let Some(bound) = self.skip_bounds.get_mut(id as usize) {
+            *bound = (f32::INFINITY.to_bits() >> 16) as u16;
+        }
+        is_new
+    }
+
     pub fn forget_skip_bounds(&mut self) {
         self.skip_bounds.fill(0);
     }
 
-    fn forget_skip_bound(&mut self, id: u32) {
+    pub fn forget_skip_bound(&mut self, id: u32) {
         if let Some(bound) = self.skip_bounds.get_mut(id as usize) {
             *bound = 0;
         }
@@ -377,6 +403,10 @@ impl Tally {
         let mut suspects = std::mem::take(&mut self.suspects);
         suspects.retain(|key| self.reaches(key, bar) && !is_followed(key));
         self.suspects = suspects;
+        self.suspects.len()
+    }
+
+    pub fn suspects(&self) -> usize {
         self.suspects.len()
     }
 

@@ -247,3 +247,21 @@ fn survivors_report_their_changes_while_a_lost_cell_is_rebuilt_and_are_not_scann
     world.publish();
     check(&world, &mut top);
 }
+
+#[test]
+fn a_large_slice_of_a_larger_cell_is_opened_by_its_index() {
+    let mut world = World::new(
+        "SELECT g, k, max(x) AS most FROM a JOIN b ON a.t = b.t JOIN c ON g = cg GROUP BY g, k",
+    );
+    world.grid.limits.rows_by_index = 50;
+    world.insert("a", (0..2000).map(|k| record(k, k % 10, 0, k)).collect());
+    world.insert("b", vec![record(0, 0, 0, 0)[..3].to_vec()]);
+    world.insert(
+        "c",
+        (0..10).map(|g| record(g, 0, 0, 0)[..2].to_vec()).collect(),
+    );
+    let mut top = world.subscribe("SELECT * FROM v WHERE g = 3 ORDER BY most DESC LIMIT 5");
+    world.publish();
+    assert_eq!(world.grid.take_cost().rows_visited, 200);
+    check(&world, &mut top);
+}

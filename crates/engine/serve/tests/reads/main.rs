@@ -10,6 +10,7 @@ mod heavy;
 mod idle_changes;
 mod lanes;
 mod lookups;
+mod mirrors;
 mod missed;
 mod model;
 mod overflows;

@@ -252,6 +252,31 @@ fn query(dice: &mut StdRng, view: &View) -> String {
     )
 }
 
+/// Draws a query of a view.
+type Draw = fn(&mut StdRng, &View) -> String;
+
+/// A short top by one of the view's aggregates.
+fn top(dice: &mut StdRng, view: &View) -> String {
+    let filter = if dice.random_ratio(1, 3) {
+        filter(dice, view)
+    } else {
+        String::new()
+    };
+    let order = pick(
+        dice,
+        &[
+            "DESC",
+            "DESC NULLS LAST",
+            "DESC NULLS LAST",
+            "",
+            "NULLS FIRST",
+        ],
+    );
+    let ties = pick(dice, &["", "", ", 1 DESC", ", w"]);
+    let (column, limit) = (pick(dice, &["u", "w"]), dice.random_range(1..5));
+    format!("SELECT * FROM v{filter} ORDER BY {column} {order}{ties} LIMIT {limit}")
+}
+
 /// Values are few, so that they tie, and `least` decides whether sums can fall.
 fn records(dice: &mut StdRng, stream: &str, count: usize, least: i64) -> Vec<Row> {
     let record = |dice: &mut StdRng| {
@@ -452,7 +477,12 @@ fn check_one_off_reads(
     }
 }
 
-fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<Reader>) {
+fn replace_some_readers(
+    dice: &mut StdRng,
+    world: &mut World,
+    readers: &mut Vec<Reader>,
+    query: Draw,
+) {
     readers.retain(|_| !dice.random_ratio(1, 30));
     while readers.len() < 8 {
         let again = readers
@@ -471,9 +501,9 @@ fn replace_some_readers(dice: &mut StdRng, world: &mut World, readers: &mut Vec<
 }
 
 /// Newcomers may be served by another advance to the same version.
-fn advance_again(seed: u64, world: &mut World, readers: &mut Vec<Reader>) -> bool {
+fn advance_again(seed: u64, world: &mut World, readers: &mut Vec<Reader>, query: Draw) -> bool {
     let dice = &mut StdRng::seed_from_u64(seed ^ world.grid.version() << 32);
-    replace_some_readers(dice, world, readers);
+    replace_some_readers(dice, world, readers, query);
     advance(dice, world)
 }
 
@@ -499,13 +529,13 @@ fn distinct_view(dice: &mut StdRng, on_error: OnError) -> String {
 fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
     let dice = &mut StdRng::seed_from_u64(seed);
     let definition = any_view(dice, on_error, 12);
-    run_view(seed, dice, definition, on_error, policy, losses);
+    run_view(seed, dice, (definition, query), on_error, policy, losses);
 }
 
 fn run_view(
     seed: u64,
     dice: &mut StdRng,
-    definition: String,
+    (definition, query): (String, Draw),
     on_error: OnError,
     policy: HeavyPolicy,
     losses: Losses,
@@ -562,7 +592,7 @@ fn run_view(
         if step % 3 > 0 {
             block_on(world.standing.keep_up(&world.grid));
         }
-        replace_some_readers(dice, &mut world, &mut readers);
+        replace_some_readers(dice, &mut world, &mut readers, query);
         if dice.random_ratio(1, 8) && lateness < 0.5 {
             continue;
         }
@@ -574,7 +604,7 @@ fn run_view(
         let has_advanced = advance(dice, &mut world);
         passed_over.clear();
         let has_advanced =
-            has_advanced && (step % 5 > 0 || advance_again(seed, &mut world, &mut readers));
+            has_advanced && (step % 5 > 0 || advance_again(seed, &mut world, &mut readers, query));
         let expected = |sql: &str| model::answer(&world.selection(sql), &groups).expect(sql);
         for reader in readers
             .iter_mut()
@@ -595,8 +625,11 @@ fn run_view(
     }
 }
 
-/// Set `SKEWPROOF_SEEDS` for a longer run.
+/// Set `SKEWPROOF_SEEDS` for a longer run, or `SKEWPROOF_SEED` for only that one.
 fn run_seeds(seeds: u64, run: impl Fn(u64) + Copy + Send) {
+    if let Ok(seed) = std::env::var("SKEWPROOF_SEED") {
+        return run(seed.parse().expect("a number"));
+    }
     let seeds =
         std::env::var("SKEWPROOF_SEEDS").map_or(seeds, |seeds| seeds.parse().expect("a number"));
     std::thread::scope(|scope| {
@@ -665,6 +698,24 @@ fn ranks_may_fall_and_groups_may_vanish_and_return() {
 }
 
 #[test]
+fn tops_by_counts_and_sums_of_shared_factors_equal_the_model() {
+    const ALL: &[&str] = &["a", "b", "c"];
+    const LOSSES: [(&[&str], &[&str]); 4] = [(&[], &[]), (ALL, &[]), (&[], &[]), (&["c"], &["b"])];
+    run_seeds(240, |seed| {
+        let (signed, ranged) = LOSSES[seed as usize % LOSSES.len()];
+        let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 0)];
+        let policy = [HeavyPolicy::default(), eager_policy(seed)][usize::from(seed % 11 > 1)];
+        let (dice, losses) = (&mut StdRng::seed_from_u64(seed), Losses { signed, ranged });
+        let mut views = std::iter::repeat_with(|| any_view(dice, on_error, u32::MAX));
+        let adds_up = |sql: &String| !["max(", "min(", "avg("].iter().any(|it| sql.contains(it));
+        let definition =
+            views.find(|it| adds_up(it) && it.contains("GROUP") && it.contains("JOIN c"));
+        let definition = definition.expect("there are many");
+        run_view(seed, dice, (definition, top), on_error, policy, losses);
+    });
+}
+
+#[test]
 fn distinct_values_are_counted_once_whatever_changes() {
     const ALL: &[&str] = &["a", "b", "c"];
     const LOSSES: [(&[&str], &[&str]); 5] = [
@@ -680,6 +731,6 @@ fn distinct_values_are_counted_once_whatever_changes() {
         let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 12 % 2];
         let (dice, losses) = (&mut StdRng::seed_from_u64(seed), Losses { signed, ranged });
         let definition = distinct_view(dice, on_error);
-        run_view(seed, dice, definition, on_error, policy, losses);
+        run_view(seed, dice, (definition, query), on_error, policy, losses);
     });
 }

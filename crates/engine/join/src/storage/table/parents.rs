@@ -143,7 +143,13 @@ impl Table {
         &self.lookups[lookup].parent
     }
 
-    /// The rows with these values in a lookup's columns.
+    /// How many rows have these values in a lookup's columns.
+    pub fn count_under(&self, lookup: usize, key: &[Word]) -> usize {
+        let parent = self.lookup(lookup);
+        parent.chain(parent.find(key).unwrap_or(NO_ROW)).len as usize
+    }
+
+    /// Those rows.
     pub fn walk<'a>(&'a self, lookup: usize, key: &[Word]) -> impl Iterator<Item = u32> + use<'a> {
         let parent = self.lookup(lookup);
         let chain = parent.chain(parent.find(key).unwrap_or(NO_ROW));

@@ -38,7 +38,7 @@ const QUEUED: usize = 2;
 /// which each limit amounts to at most a few milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct PageLimits {
-    /// Through indexes. A watch that would need more is opened by a scan.
+    /// Through indexes, in a small cell. A watch that would need more is opened by a scan.
     pub rows_by_index: usize,
     /// By a scan, which goes on in the next request.
     pub rows_scanned: usize,
@@ -70,6 +70,8 @@ pub struct Responder {
     /// The scan's [cursor](Local::ids_at).
     scan_below: u32,
     followed: Followed,
+    /// The open watches that have ever mirrored a group.
+    mirroring: BTreeSet<WatchId>,
     room: Room,
     version: u64,
     filter: ChangeFilter,
@@ -210,6 +212,7 @@ impl Responder {
         task.has_closed = self.apply_commands(local, request.commands, &mut task)?;
         for following in &request.following {
             self.follow(local, following, &mut task.wanted)?;
+            self.mirror(local, following, &mut task.remirrored)?;
         }
         if local.has_distinct() {
             let watches = self.watches.iter().flat_map(Directory::iter);
@@ -267,6 +270,7 @@ impl Responder {
             }
         }
         self.followed.close(&closed);
+        self.mirroring.retain(|id| !closed.contains(id));
         Ok(!closed.is_empty())
     }
 
@@ -280,6 +284,7 @@ impl Responder {
             keys,
             margins,
             margins_ended,
+            ..
         }: &Following,
         wanted: &mut BTreeMap<WatchId, Set<Key>>,
     ) -> Result<(), Refusal> {
@@ -300,6 +305,33 @@ impl Responder {
             (self.followed).add_spanning(id, (hash_key(key, &local.view.seed), kept), margin);
             if may_be_here {
                 wanted.entry(id).or_default().insert(key.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Adds to `changed` those of the groups that begin or cease to be mirrored that this cell may have a part of.
+    fn mirror(
+        &mut self,
+        local: Local<'_>,
+        following: &Following,
+        changed: &mut BTreeMap<WatchId, Vec<Key>>,
+    ) -> Result<(), Refusal> {
+        let (groups, width) = (&following.mirrored, local.view.group_keys);
+        if groups.is_empty() {
+            return Ok(());
+        } else if following.mirrored_keys.len() != groups.len() * width || !local.can_mirror() {
+            return Err(Refusal::Unsuitable);
+        }
+        let keys = Vec::from_iter(
+            (0..groups.len()).map(|at| &following.mirrored_keys[at * width..][..width]),
+        );
+        let found = keys.iter().zip(local.reading.may_have(&keys));
+        for (&(id, is_mirrored), (&key, may_be_here)) in groups.iter().zip(found) {
+            self.mirroring.insert(id);
+            (self.followed).set_mirrored(id, hash_key(key, &local.view.seed), is_mirrored);
+            if may_be_here {
+                changed.entry(id).or_default().push(key.into());
             }
         }
         Ok(())
@@ -335,6 +367,9 @@ impl Responder {
 fn answer_with_failures(local: Local<'_>, request: &Request) -> Result<Answer, Refusal> {
     let mut answer = Answer {
         entries: local.reading.id_count(),
+        has_shared_factors: request.is_standing()
+            && (local.reading.factors() > 1 || local.reading.heavy_keys().next().is_some())
+            && local.can_mirror(),
         ..Answer::default()
     };
     let Some(failed) = local.reading.failed_records() else {

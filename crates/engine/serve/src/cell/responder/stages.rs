@@ -3,13 +3,16 @@
 //! 1. The watches from earlier requests are shown what has changed since the last one.
 //! 2. New watches are shown their entries through an index, if that takes few rows.
 //! 3. The others are shown one page of a scan, which they share unless they are many and deep.
-//! 4. The watches that found anything make their reports.
-//! 5. The parts of newly followed groups are gathered.
+//! 4. The groups that begin or cease to be mirrored are shown again.
+//! 5. The watches that found anything make their reports.
+//! 6. The parts of newly followed groups are gathered.
 //!
 //! A subscription's scan goes on in later requests, whatever their versions. Once it has ended, each
 //! entry has been shown since its last change, by the scan or in the first stage.
 
 use std::collections::BTreeMap;
+
+use skewproof_join::Reading;
 
 use super::{OPEN, QUEUED, Responder, SCANNING, find_watch};
 use crate::cell::directory::Directory;
@@ -29,6 +32,8 @@ const ROWS_PER_ENTRY_SEEN: usize = 16;
 const ROWS_PER_PROBE: usize = 6;
 /// Reading a frozen row costs about as much as passing over this many more.
 const ROWS_PER_FROZEN_ROW: usize = 8;
+/// An index may lead to one hot row in this many, and to a page of them, since a scan would read them all.
+const INDEX_SHARE: usize = 4;
 /// An index may lead to one frozen row in this many, since a scan could have to read them all.
 const FROZEN_INDEX_SHARE: u32 = 16;
 /// One scan serves watches that together keep about this many rows for their reports.
@@ -49,6 +54,8 @@ pub(super) struct Task {
     is_filter_outdated: bool,
     /// The newly followed groups that this cell may have parts of.
     pub wanted: BTreeMap<WatchId, Set<Key>>,
+    /// The same for those that begin or cease to be mirrored.
+    pub remirrored: BTreeMap<WatchId, Vec<Key>>,
     /// The watches that may have something to report.
     dirty: Vec<WatchId>,
     rows_by_index: usize,
@@ -93,6 +100,7 @@ impl Task {
             has_closed: false,
             is_filter_outdated: true,
             wanted: BTreeMap::new(),
+            remirrored: BTreeMap::new(),
             dirty: Vec::new(),
             rows_by_index: 0,
             answer,
@@ -117,14 +125,7 @@ impl Responder {
                 Stage::NextNewWatch
             }
             Stage::FindChanges { since } => {
-                self.forget_reseated(reading.reseated_ids(earlier(since)?), &mut task.dirty);
-                let pass = Pass::new(
-                    local,
-                    &mut self.watches,
-                    &mut self.followed,
-                    &mut task.dirty,
-                );
-                let offers = self.filter.changes(earlier(since)?, reading, &pass);
+                let offers = self.find_changes(local, earlier(since)?, &mut task.dirty);
                 Stage::ShowChanges { since, offers }
             }
             Stage::ShowChanges { offers, .. } if offers.is_empty() => Stage::NextNewWatch,
@@ -149,6 +150,7 @@ impl Responder {
                 Stage::ShowSlices(alone, offers)
             }
             Stage::Scan { work, reported } => self.scan(local, task, work, reported, rows),
+            Stage::NextReport if !task.remirrored.is_empty() => self.show_remirrored(local, task),
             Stage::NextReport => self.start_report(local, task),
             Stage::GatherTouched(id, mut gathering) if gathering.has_changed_entries() => {
                 gathering.replace_changed(local, earlier(task.since)?);
@@ -191,6 +193,22 @@ impl Responder {
         Ok(None)
     }
 
+    fn find_changes<'a>(
+        &mut self,
+        local: Local<'a>,
+        old: Reading<'a>,
+        dirty: &mut Vec<WatchId>,
+    ) -> Offers {
+        self.forget_reseated(local.reading.reseated_ids(old), dirty);
+        for &id in &self.mirroring {
+            if let Some(watch) = find_watch(&mut self.watches, id) {
+                watch.update_bases(local, dirty);
+            }
+        }
+        let pass = Pass::new(local, &mut self.watches, &mut self.followed, dirty);
+        self.filter.changes(old, local.reading, &pass)
+    }
+
     /// Has every watch judge these entries afresh, since their groups may span other cells than before.
     fn forget_reseated(
         &mut self,
@@ -219,7 +237,9 @@ impl Responder {
         };
         // A one-off read that is partway through a scan must go on with it.
         let frozen = (local.reading.id_count() - local.reading.ids()) / FROZEN_INDEX_SHARE;
-        let most = (self.limits.rows_by_index + frozen as usize).saturating_sub(task.rows_by_index);
+        let share = (local.reading.ids() as usize / INDEX_SHARE).min(self.limits.rows_scanned);
+        let hot = self.limits.rows_by_index.max(share);
+        let most = (hot + frozen as usize).saturating_sub(task.rows_by_index);
         let found = (task.page.below.is_none()).then(|| local.look_up(watch.keys(), most));
         let Some((ids, visited)) = found.flatten() else {
             if task.is_standing {
@@ -301,6 +321,37 @@ impl Responder {
             kept += watch.most_kept(local);
             self.watches[directory].add(watch, &local.view.seed);
         }
+    }
+
+    fn show_remirrored(&mut self, local: Local<'_>, task: &mut Task) -> Stage {
+        let Some((id, mut keys)) = task.remirrored.pop_first() else {
+            return Stage::NextReport;
+        };
+        let (most, mut ids) = (self.rows_per_step.max(1), Vec::new());
+        for key in keys.drain(keys.len().saturating_sub(most)..) {
+            let fixed = Vec::from_iter(key.iter().cloned().enumerate());
+            let found = local.reading.lookup(&fixed, usize::MAX);
+            ids.extend(found.into_iter().flat_map(|it| it.0));
+        }
+        task.remirrored
+            .extend((!keys.is_empty()).then_some((id, keys)));
+        ids.sort_unstable();
+        ids.dedup();
+        if let Some(watch) = find_watch(&mut self.watches, id) {
+            ids.iter().for_each(|&id| watch.forget_skip_bound(id));
+        }
+        let mut offers = Offers::of_changed(ids);
+        let pass = Pass::new(
+            local,
+            &mut self.watches,
+            &mut self.followed,
+            &mut task.dirty,
+        );
+        let pass = &mut pass.only_for(id);
+        while !offers.is_empty() {
+            (self.filter).offer(&mut offers, most, None, local.reading, pass);
+        }
+        Stage::NextReport
     }
 
     fn start_report(&mut self, local: Local<'_>, task: &mut Task) -> Stage {

@@ -7,7 +7,8 @@
 //! - been told of every whole group that is within this watch's threshold;
 //! - been told of every part that is within the threshold or, for a tally, has a ceiling for every
 //!   part above the floor;
-//! - the current value of every followed group, which is empty if the group has vanished.
+//! - the current value of every followed group, which is empty if the group has vanished;
+//! - a formula that gives the current value of every mirrored part.
 //!
 //! A new watch establishes this by looking at every entry, and keeps it by looking at every change
 //! that could matter (see `ranking::pass`). An entry that was passed over need not be looked at
@@ -15,6 +16,7 @@
 //! candidates than the gateway asked for, the watch keeps the best, tightens its own threshold to
 //! the last of them, and says so in the report.
 
+mod formulas;
 mod judge;
 pub(crate) mod listing;
 mod prefilter;
@@ -25,11 +27,12 @@ use skewproof_aggregate::{Group, State};
 use skewproof_join::{Bounds, Entry, HeavyKey};
 use skewproof_query::{OnError, Value};
 
+use self::formulas::Bases;
 use self::judge::Candidate;
 use crate::cell::followed::Followed;
 use crate::cell::gathering::Gathering;
 use crate::cell::local::{GroupHandle, Local};
-use crate::cell::share::{Room, Share};
+use crate::cell::share::{NO_ID, Room, Share};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::key_set::KeySet;
 use crate::protocol::search::{Found, Parts, Search};
@@ -57,6 +60,7 @@ pub(crate) struct Watch {
     least_news: f64,
     /// A tally needs a threshold, so until there is one, parts nominate their groups instead.
     ceilings: Option<Ceilings>,
+    bases: Option<Box<Bases>>,
     /// The most cells that a group may span.
     cells: usize,
     /// Whether it belongs to a subscription, and has yet to be shown some entries by a scan.
@@ -164,6 +168,7 @@ impl Watch {
         self.ceilings
             .iter_mut()
             .for_each(Ceilings::forget_skip_bounds);
+        self.bases.iter_mut().for_each(|it| it.forget_sharing());
     }
 
     /// The scorer, if an entry's score says anything about whether its group matters.
@@ -208,6 +213,56 @@ impl Watch {
         let is_followed = followed.may_have_for(self.id, handle.hash);
         let scorer = self.scorer(local);
         let scores = scorer.map_or(Scores::UNBOUNDED, |scorer| scorer.scores(entry));
+        let seen = (entry, same, scores, is_followed);
+        if self.ceilings.is_none() || !followed.may_mirror(self.id, handle.hash) {
+            return self.observe_scored(local, seen, key, handle, followed);
+        }
+        let reminders = self.write_formula(local, entry, key);
+        match is_followed || scores.ceiling == f64::INFINITY {
+            true => reminders.and(self.observe_scored(local, seen, key, handle, followed)),
+            false => reminders,
+        }
+    }
+
+    fn write_formula(&mut self, local: &Local<'_>, entry: Entry<'_>, key: &[Value]) -> Reminders {
+        let (Some(ranking), Some(ceilings)) = (self.ranking, &mut self.ceilings) else {
+            return Reminders::NONE;
+        };
+        self.is_dirty = true;
+        ceilings.make_room(local.reading.ids());
+        let is_new = ceilings.suspend(entry.id(), &mut self.report.ceilings);
+        let (bases, out) = (
+            self.bases.get_or_insert_default(),
+            &mut self.report.formulas,
+        );
+        bases.write((local.reading, ranking), (entry, is_new), key, out)
+    }
+
+    /// Reports what has become of its formulas' bases since the last request.
+    pub fn update_bases(&mut self, local: Local<'_>, dirty: &mut Vec<WatchId>) {
+        if let Some((bases, ranking)) = self.bases.as_mut().zip(self.ranking) {
+            bases.update(local.reading, ranking, &mut self.report.formulas);
+            if self.report.formulas.len() > 0 && !std::mem::replace(&mut self.is_dirty, true) {
+                dirty.push(self.id);
+            }
+        }
+    }
+
+    /// Has it look at an id again, whose group has begun or ceased to be mirrored.
+    pub fn forget_skip_bound(&mut self, id: u32) {
+        self.ceilings
+            .iter_mut()
+            .for_each(|it| it.forget_skip_bound(id));
+    }
+
+    fn observe_scored(
+        &mut self,
+        local: &Local<'_>,
+        (entry, same, scores, is_followed): (Entry<'_>, u64, Scores, bool),
+        key: &[Value],
+        handle: &GroupHandle<'_>,
+        followed: &mut Followed,
+    ) -> Reminders {
         let (score, drifted, ceiling) = (scores.now, scores.drifted, scores.ceiling);
         let is_outranked =
             || self.is_outranked(local, handle, entry.row(0), |index| key[index].clone());
@@ -404,6 +459,10 @@ impl Watch {
             hash: hash_key(&key, &local.view.seed),
             fingerprint: &|index| key[index].fingerprint(&local.view.seed),
         };
+        if share.id == NO_ID && self.ceilings.is_some() && followed.may_mirror(self.id, handle.hash)
+        {
+            self.report.formulas.push(&key, &[]);
+        }
         let is_wanted = self.judge(local, &key, &handle, &share.group, followed);
         if room.admit(&share) {
             match is_wanted {

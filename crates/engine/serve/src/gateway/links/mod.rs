@@ -32,6 +32,8 @@ struct Link {
     rest: Option<u32>,
     /// How many entries the cell had at its last answer.
     entries: Option<u32>,
+    /// Whether it said then that its groups may share factors.
+    has_shared_factors: bool,
     watches: usize,
     digest: Option<u64>,
     has_plan: bool,
@@ -175,6 +177,11 @@ impl Links {
         entries.sum::<usize>() / self.links.len()
     }
 
+    /// Whether some cell has said that its groups may share factors. A one-off read is never told so.
+    pub fn has_shared_factors(&self) -> bool {
+        self.links.iter().any(|link| link.has_shared_factors)
+    }
+
     /// About the most distinct values that cells may send for one search, by the cells that have
     /// answered. `None` if none has.
     pub fn most_listed_values(&self) -> Option<usize> {
@@ -277,11 +284,25 @@ impl Links {
             .push((watch, hash_key(key, &self.seed)));
     }
 
+    /// Asks for a spanning group's formulas, or for its ceilings again.
+    pub fn mirror(
+        &mut self,
+        cells: Vec<CellIndex>,
+        watch: WatchId,
+        key: &[Value],
+        is_mirrored: bool,
+    ) {
+        let following = self.following.entry(cells).or_default();
+        following.mirrored.push((watch, is_mirrored));
+        following.mirrored_keys.extend_from_slice(key);
+    }
+
     /// Hands the lists to the links, so that whatever is queued later takes effect after them.
     pub fn share_following(&mut self) {
         for (cells, following) in self.following.drain() {
             let digest = self.seed.mixer().hash_one(&following);
-            let is_urgent = following.margins.contains(&None);
+            let is_urgent =
+                following.margins.contains(&None) || following.mirrored.iter().any(|it| it.1);
             let following = Arc::new(following);
             for cell in cells {
                 let link = &mut self.links[cell];

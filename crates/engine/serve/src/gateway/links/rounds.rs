@@ -208,6 +208,7 @@ impl Links {
                         return Err(unavailable("a cell's scan makes no progress"));
                     }
                     (link.rest, link.entries) = (rest, Some(answer.entries));
+                    link.has_shared_factors = answer.has_shared_factors;
                     link.is_urgent |= rest.is_some() && !self.is_standing;
                     if rest.is_none() && !self.is_standing {
                         link.commands.clear();

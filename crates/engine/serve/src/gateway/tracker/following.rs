@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use super::Tracker;
+use crate::Key;
 use crate::gateway::held::{GroupLocation, HeldGroup};
 use crate::gateway::links::Links;
 use crate::protocol::WatchCommand;
@@ -19,7 +20,10 @@ const SPARE_SUSPECTS: usize = 512;
 /// So many groups with margins count as one suspect.
 const MARGINS_PER_SUSPECT: usize = 16;
 
-/// The factor by which it is raised.
+/// Suspects beyond so many are mirrored at once, where that can be done. Their leaders then take a round more.
+const MOST_NEWCOMERS: usize = 2048;
+
+/// The factor by which precision is raised.
 const PRECISION_STEP: u8 = 4;
 
 /// This many groups may always be followed, plus a few for each row wanted.
@@ -70,14 +74,16 @@ impl Tracker {
         let (held, threshold) = (&self.held, self.threshold.as_ref());
         self.nominees
             .retain(|key, rank| is_within(rank, threshold) && !held.contains(key));
-        let pending = self.nominees.len() + self.tally.review(bar, |key| held.contains(key));
+        let is_known = |key: &Key| held.contains(key) || self.mirror.contains(key);
+        let pending = self.nominees.len() + self.tally.review(bar, is_known);
+        let room = self.mirror_room(links);
         if self
             .retry_at
             .take_if(|retry_at| *retry_at <= version)
             .is_some()
         {
             self.retry_versions = self.retry_versions.saturating_mul(4);
-            let parts = self.parts_to_retry();
+            let parts = self.parts_to_retry(room);
             if parts != Some(self.compiled.parts) {
                 self.retry_at = Some(version.saturating_add(self.retry_versions));
             }
@@ -94,7 +100,9 @@ impl Tracker {
         let parts = match self.search.parts {
             Parts::Tallied { precision }
                 if precision < FINEST
-                    && excess + self.tally.margins.len() / MARGINS_PER_SUSPECT > SPARE_SUSPECTS
+                    && (excess + self.mirror.len()).saturating_sub(room)
+                        + self.tally.margins.len() / MARGINS_PER_SUSPECT
+                        > SPARE_SUSPECTS
                     && !self.is_seeding =>
             {
                 Parts::Tallied {
@@ -110,14 +118,18 @@ impl Tracker {
 
     /// The cheapest way to report parts that may work by now, if any. A try that fails costs
     /// several scans, so a tally first predicts from its sums which coarser precision would do.
-    fn parts_to_retry(&self) -> Option<Parts> {
+    fn parts_to_retry(&self, room: usize) -> Option<Parts> {
         let (Parts::Tallied { precision }, Some(ranking)) =
             (self.search.parts, self.search.ranking())
         else {
             return Some(self.compiled.parts);
         };
         let threshold = rank::least_score(&ranking, self.threshold.as_ref());
-        let most = self.depth.saturating_mul(4).saturating_add(SPARE_SUSPECTS);
+        let most = self
+            .depth
+            .saturating_mul(4)
+            .saturating_add(SPARE_SUSPECTS + room / 2)
+            .saturating_sub(self.mirror.len());
         std::iter::successors(Some(COARSEST), |last| last.checked_mul(PRECISION_STEP))
             .take_while(|&coarser| coarser < precision)
             .find(|&coarser| self.tally.suspects_at(threshold, precision, coarser) <= most)
@@ -151,8 +163,19 @@ impl Tracker {
         }
         // Each round of completion is followed by a step over all that is followed, and a version
         // that needs several may be skipped. So a crowd may double in one round.
-        let spare = SPARE_SUSPECTS.max(self.followed + self.tally.margins.len());
-        let suspects = self.tally.take(most.saturating_add(spare));
+        let crowd = self.followed + self.tally.margins.len() + self.mirror.len();
+        let spare = match self.can_mirror(links) {
+            true if self.has_settled => crowd.clamp(SPARE_SUSPECTS, MOST_NEWCOMERS),
+            true => SPARE_SUSPECTS,
+            false => crowd.max(SPARE_SUSPECTS),
+        };
+        let mut suspects = self.tally.take(most.saturating_add(spare));
+        suspects.extend(self.mirrored_leaders(most));
+        let mut rest = Vec::from_iter(self.mirror.strays.drain());
+        if self.mirrors_suspects(links) {
+            rest.extend(self.tally.take(usize::MAX));
+        }
+        let has_mirrored = self.start_mirroring(rest, links);
         let before = self.followed;
         for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
             if !self.held.contains(&key) {
@@ -163,7 +186,7 @@ impl Tracker {
             }
         }
         self.completions += 1;
-        self.followed > before
+        self.followed > before || has_mirrored
     }
 
     /// A top-N with a threshold evicts at every step. Any other search may hold very many rows, so
@@ -178,7 +201,7 @@ impl Tracker {
     /// Stops holding the groups that give no row within the threshold, provided that the cells would
     /// report them again if they came to.
     pub(super) fn evict(&mut self, links: &mut Links) {
-        let bar = self.bar();
+        let (bar, cutoff) = (self.bar(), (self.mirror.len() > 0).then(|| self.cutoff()));
         let threshold = self.threshold.as_ref();
         let mut contenders = std::mem::take(&mut self.contenders);
         if let Some(threshold) = threshold {
@@ -197,13 +220,15 @@ impl Tracker {
                 is_within(&rank, threshold)
                     && (self.is_seeding || search.tallied_score(&rank).is_none())
             };
+            let would_return = || match cutoff.as_ref().zip(self.mirror.get(key)) {
+                Some((cutoff, group)) => cutoff.may_admit(&group),
+                None => self.tally.reaches(key, bar),
+            };
             match location {
                 GroupLocation::Whole(cell) => {
                     links.send(&[*cell], self.id, &WatchCommand::Release(key.clone()));
                 }
-                GroupLocation::Parts(_)
-                    if search.parts == Parts::Streamed || self.tally.reaches(key, bar) =>
-                {
+                GroupLocation::Parts(_) if search.parts == Parts::Streamed || would_return() => {
                     return true;
                 }
                 GroupLocation::Parts(parts)

@@ -34,8 +34,12 @@ impl Tracker {
             return;
         }
         self.review_margins(links);
-        if self.followed <= self.depth.saturating_add(SPARE_FOLLOWED) {
-            return;
+        self.review_mirror(links);
+        if self.can_mirror(links) {
+            self.mirror_followed(links);
+            return links.share_following();
+        } else if self.followed <= self.depth.saturating_add(SPARE_FOLLOWED) {
+            return links.share_following();
         }
         let margin = |(key, group): (&Key, &HeldGroup)| {
             let ranks = (group.location.parts().iter())
@@ -43,7 +47,11 @@ impl Tracker {
             let score: Option<f64> = ranks.map(|rank| self.search.tallied_score(&rank)).sum();
             Some((key.clone(), Margin::between(score?, bar.strict)?))
         };
-        for (key, margin) in Vec::from_iter(self.held.groups.iter().filter_map(margin)) {
+        for (key, margin) in Vec::from_iter(
+            (self.held.groups.iter())
+                .filter(|it| !self.mirror.contains(it.0))
+                .filter_map(margin),
+        ) {
             let cells = self.cells_of(&key, links);
             links.unfollow(cells.clone(), self.id, &key);
             links.follow(cells, self.id, &key, Some(margin));

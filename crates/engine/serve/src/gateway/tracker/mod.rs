@@ -7,7 +7,8 @@
 //!
 //! # Invariant
 //!
-//! After a round in which no cell is still scanning, every group that is within the threshold is held, nominated or a suspect.
+//! After a round in which no cell is still scanning, every group that is within the threshold is held, nominated, mirrored
+//! or a suspect.
 //!
 //! The tracker's threshold is never looser than any cell's, because it adopts the threshold of a
 //! cell that truncates its report. (While seeding a tally it does not, but it then opens the search
@@ -19,7 +20,8 @@
 //!
 //! # Why a settled answer is exact
 //!
-//! The tracker settles only when no nominee or suspect is left to complete. The held rows within
+//! The tracker settles only when no nominee, suspect or mirrored group within the threshold is left to
+//! complete. The held rows within
 //! the threshold are then all such rows of the view, with their exact values, and every other row
 //! ranks later. So they are the first rows of the result.
 //!
@@ -33,6 +35,7 @@
 
 mod following;
 mod margins;
+mod mirroring;
 mod replacement;
 
 use std::sync::Arc;
@@ -49,6 +52,7 @@ use crate::gateway::warming::BATCH;
 use crate::protocol::key_set::Fixed;
 use crate::protocol::search::{Found, Parts, Search};
 use crate::protocol::{WatchCommand, WatchId, WatchReport};
+use crate::ranking::mirror::Mirror;
 use crate::ranking::rank::{Place, Rank, is_within};
 use crate::ranking::tally::Tally;
 use crate::{Key, MAX_ROWS, Map, Set, too_large};
@@ -66,7 +70,7 @@ const MAX_SPARE_FACTOR: usize = 4;
 pub(crate) enum Progress {
     /// It has queued commands, and needs another round.
     Waiting,
-    /// Some cells have yet to finish their scans for it, which they may do at a later version.
+    /// Some cells have yet to finish their scans for it, or a crowd has yet to be mirrored. That may end at a later version.
     Scanning,
     Settled,
 }
@@ -99,6 +103,13 @@ pub(crate) struct Tracker {
     tally: Tally,
     /// The groups whose margins are yet to be reconsidered.
     unreviewed: Vec<Key>,
+    mirror: Mirror,
+    /// Whether its last step left some suspects to be mirrored by later ones.
+    is_paging: bool,
+    /// Where the next review of the mirror starts.
+    reviewed: usize,
+    /// In about how many more steps the mirror has lately been busy than quiet.
+    busy_steps: u32,
     followed: usize,
     /// How many groups were followed after the last eviction.
     followed_when_evicted: usize,
@@ -143,6 +154,10 @@ impl Tracker {
             nominees: Map::default(),
             tally: Tally::default(),
             unreviewed: Vec::new(),
+            mirror: Mirror::default(),
+            is_paging: false,
+            reviewed: 0,
+            busy_steps: 0,
             followed: 0,
             followed_when_evicted: 0,
             completions: 0,
@@ -264,10 +279,10 @@ impl Tracker {
                 (self.held).touch(fixed.map(|(_, value)| value.clone()).collect());
             }
         }
-        (self.nominees, self.unreviewed) = Default::default();
+        (self.nominees, self.unreviewed, self.mirror, self.busy_steps) = Default::default();
         self.tally = Tally::new(self.search.is_limited && self.selection.view.rows_can_leave());
         (self.followed, self.followed_when_evicted, self.completions) = (0, 0, 0);
-        (self.has_settled, self.was_truncated) = (false, false);
+        (self.has_settled, self.was_truncated, self.is_paging) = (false, false, false);
         self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.threshold.is_none();
         self.contenders.clear();
         self.better_parts = None;
@@ -329,6 +344,7 @@ impl Tracker {
         for (key, rank) in report.nominees.into_iter().filter(|it| is_valid(&it.0)) {
             self.nominate(key, rank);
         }
+        (self.mirror).receive(cell, &report.formulas, view.group_keys);
         let bar = self.bar();
         (self.tally).receive(cell, report.ceilings, view.group_keys, bar);
     }
@@ -356,7 +372,7 @@ impl Tracker {
     }
 
     pub fn is_scanning(&self) -> bool {
-        !self.scanning.is_empty()
+        !self.scanning.is_empty() || self.is_paging
     }
 
     /// Whether cells send it all that it needs unasked, so that every step settles.
@@ -375,12 +391,14 @@ impl Tracker {
         if self.held.len() > MAX_ROWS {
             return Err(too_large(MAX_ROWS));
         }
+        self.is_paging = false;
         if self.is_scanning() {
             return Ok(Progress::Scanning);
         }
         self.held.check_listed_values(links.max_listed_values)?;
         self.held.finish(&self.selection.view, &self.search)?;
         let has_enough = self.tighten();
+        self.note_formulas();
         match self.cheaper_parts(version, links) {
             Some(parts @ Parts::Tallied { .. }) if self.has_settled && self.search.is_limited => {
                 self.better_parts = Some(parts);
@@ -392,7 +410,10 @@ impl Tracker {
         if has_enough && self.is_eviction_due() && links.ahead().is_none() {
             self.evict(links);
         }
-        if self.complete(links) {
+        self.is_paging = self.mirror_page(links);
+        if self.is_paging {
+            return Ok(Progress::Scanning);
+        } else if self.complete(links) {
             return Ok(Progress::Waiting);
         }
         if !has_enough {

@@ -29,6 +29,7 @@ impl Tracker {
         if !(self.cells.iter().any(|cell| replaced[*cell])
             || (self.compiled.keys.slices()).any(|fixed| replacement.may_move(fixed))
             || groups.any(|key| is_touched(key))
+            || self.mirror.keys().any(|key| is_touched(key))
             || (may_scatter && self.held.len() > self.held.groups.len()))
         {
             return false;
@@ -70,6 +71,7 @@ impl Tracker {
             }
             self.tally.margins.insert(key, margin);
         }
+        self.replace_in_mirror(replacement, links);
         links.share_following();
         let is_followed = self.search.parts != Parts::Streamed;
         (self.nominees).retain(|key, _| meeting(old_plan, key) == meeting(links.plan(), key));
