@@ -3,6 +3,8 @@
 //! As Arrow arrays it is some forty allocations. They would be made on one core, and read and freed on
 //! another, which costs several times as much as copying the values while they are still in the cache.
 //!
+//! The commonest requests are [never made into arrays](crate::raw).
+//!
 //! The columns follow each other. Each has its count of NULLs, a bit for each row if there are any, and
 //! then its values. Booleans are bits too, and texts have a length for each row. Other types have one
 //! word for each row that is not NULL, and decimals two runs of those.
@@ -17,24 +19,27 @@ use arrow::datatypes::{
 use crate::Malformed;
 use crate::column::text_of;
 
-const WORD_BITS: usize = i64::BITS as usize;
+pub const WORD_BITS: usize = i64::BITS as usize;
 
 #[derive(Clone)]
 pub struct Flat {
-    rows: usize,
-    words: Vec<i64>,
-    text: Vec<u8>,
+    pub rows: usize,
+    pub words: Vec<i64>,
+    pub text: Vec<u8>,
 }
 
 impl Flat {
-    pub fn new(batch: &RecordBatch) -> Result<Self, Malformed> {
-        let rows = batch.num_rows();
-        let words = batch.num_columns() * (rows + 1 + rows.div_ceil(WORD_BITS));
-        let mut flat = Self {
+    pub fn with_room(rows: usize, columns: usize) -> Self {
+        let words = columns * (rows + 1 + rows.div_ceil(WORD_BITS));
+        Self {
             rows,
             words: Vec::with_capacity(words.min(crate::MAX_RECORDS_BYTES / 8)),
             text: Vec::new(),
-        };
+        }
+    }
+
+    pub fn new(batch: &RecordBatch) -> Result<Self, Malformed> {
+        let mut flat = Self::with_room(batch.num_rows(), batch.num_columns());
         (batch.columns().iter()).try_for_each(|array| flat.add_column(array.as_ref()))?;
         Ok(flat)
     }

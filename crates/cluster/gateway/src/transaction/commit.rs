@@ -31,7 +31,7 @@ use super::staging::{Part, Staged, Terms, last_put_wins};
 use super::unfinished::{InLine, Underway};
 use super::written::Written;
 use super::{Changes, Held, Targets, Turns, UNSAVED, unsaved};
-use crate::ingest::Deletions;
+use crate::ingest::{Deletions, only_deletes};
 use crate::submission::outcome_unknown;
 use crate::{Client, OUTCOME_UNKNOWN, Submission, unavailable};
 
@@ -151,7 +151,14 @@ impl Changes {
             let (mut refusal, mut bytes) = (None, 0);
             for written in self.held()?.written.iter().filter(|it| it.has_records()) {
                 let (stream, batches) = (written.target(draft.catalog())?, written.since(0));
-                let why = || client.refusal(&state, stream, batches.iter(), Deletions::OfRowsRead);
+                let why = || {
+                    client.refusal(
+                        &state,
+                        stream,
+                        batches.iter().all(only_deletes),
+                        Deletions::OfRowsRead,
+                    )
+                };
                 refusal = refusal.or_else(why);
                 bytes += written.extent.bytes;
             }

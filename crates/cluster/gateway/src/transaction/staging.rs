@@ -23,7 +23,7 @@ use super::turns::{MAX_CONTENDING, PAUSE};
 use super::unfinished::{Answering, InLine};
 use super::written::Written;
 use super::{Turns, unsaved};
-use crate::ingest::Deletions;
+use crate::ingest::{Deletions, only_deletes};
 use crate::submission::outcome_unknown;
 use crate::{Client, halted, unavailable};
 
@@ -161,9 +161,12 @@ impl Part {
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
         let partitions = client.input_partitions().await?;
         crate::ingest::check_writer(&state, stream, &producer)?;
-        if let Some(why) =
-            client.refusal(&state, stream, self.batches.iter(), Deletions::OfRowsRead)
-        {
+        if let Some(why) = client.refusal(
+            &state,
+            stream,
+            self.batches.iter().all(only_deletes),
+            Deletions::OfRowsRead,
+        ) {
             return Err(Refusal::Overloaded(why));
         }
         let id = StageId {

@@ -184,7 +184,11 @@ mod tests {
     fn the_time_of_catching_up_is_not_counted_as_more_cores() {
         let sample = |second: u32| Sample {
             at_s: second.into(),
-            cpu_seconds: [("worker".into(), [("a".into(), f64::from(2 * second))].into())].into(),
+            cpu_seconds: [(
+                "worker".into(),
+                [("a".into(), f64::from(2 * second))].into(),
+            )]
+            .into(),
             ..Sample::default()
         };
         let samples = Vec::from_iter((0..=30).map(sample));

@@ -161,7 +161,8 @@ impl Figures {
                 / mean_state,
             cores_by_role,
             memory_by_role: last.memory_by_role.clone(),
-            bench_cores: (last_fed.own_cpu_seconds - first.own_cpu_seconds) / (last_fed.at_s - first.at_s),
+            bench_cores: (last_fed.own_cpu_seconds - first.own_cpu_seconds)
+                / (last_fed.at_s - first.at_s),
             ingest_bytes_per_record: totals.bytes.load(Relaxed) as f64 / last.acknowledged as f64,
             state_bytes: state(last),
             peak_state_bytes: greatest(samples.iter().map(state)),

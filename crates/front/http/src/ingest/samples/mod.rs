@@ -240,6 +240,7 @@ impl Ingest {
                 batch: RecordBatch::try_new(stream.schema(), columns)
                     .map_err(Rejection::invalid)?,
             };
+            let records = records.into();
             self.client.check_room(&stream, &records)?;
             let submitted = self.client.submit_confirmed(records, false).await?;
             self.client.settle(vec![submitted]).await.swap_remove(0)?;
