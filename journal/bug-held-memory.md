@@ -65,6 +65,6 @@ No format has changed.
 
 Different subscriptions still [do not share their distinct values](bug-distinct-watch.md). A subscription is counted once a round's answers have come, so the limit can be passed by those of one round.
 Without `GROUP BY` that is up to eight large ones in a lane. With it, it is all that begin together, since the gateway does not know a group's size before it comes. Guessing it from the view's size
-stalled ordinary dashboards, and was undone. The expected failure is in [`test_known_issues_distinct.py`](../tests/known_issues/test_known_issues_distinct.py).
+stalled ordinary dashboards, and was undone. [Measuring the first few](one-gateway-limit.md) has since replaced the guess.
 Equal subscriptions count for the user who was first, so all of them end if that user has no more room. A subscriber who then comes back is counted for itself.
 After a comment with a quote, an escaped quote or a dollar quote, the estimate counts a string as if it were tokens, so such a request may wait needlessly, and is refused if the user's other large statements keep their room for 10 s. Without logins, a client can claim any user's name.

@@ -16,6 +16,6 @@ An independent tester (a model) found these.
 
 ## What remains
 
-- The pages of an export that waits for its client are in no pool.
+- The pages of an export that waits for its client were in no pool. [Now they are](one-gateway-limit.md).
 - A page of a read ends only after a whole stride of groups, however long their lists are.
 - A worker does not count the keys of the rows that subscriptions follow.

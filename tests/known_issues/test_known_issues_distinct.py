@@ -1,7 +1,6 @@
 """What a subscribed COUNT(DISTINCT) still costs a gateway."""
 
 from support.drawn.subscriber import Subscriber
-from support.gateway_memory import check_subscriptions_that_begin_together
 from support.harness import CSV, Cluster, eventually
 from support.stalls import csv, known_issue, memory_mib
 
@@ -20,9 +19,3 @@ def test_subscriptions_to_two_distinct_counts_take_little_of_a_gateways_memory(t
             subscriber = Subscriber(cluster.connect(), f"SELECT people + {n}, pages FROM seen")
             eventually(lambda: subscriber.rows_from(0) == [(values + n, values)])
         assert memory_mib(cluster, "gateway-0") - before < 40
-
-
-@known_issue("a group's values are counted only once they have come")
-def test_subscriptions_that_begin_together_on_a_large_group_do_not_pass_the_limit_by_much(tmp_path):
-    """See journal/bug-held-memory.md."""
-    check_subscriptions_that_begin_together(tmp_path, "GROUP BY page < 0")

@@ -99,7 +99,7 @@ pub struct Args {
     // it, somewhat below that share, on any cluster that matters. See journal/views-apart.md.
     /// The memory that a worker may use for views. Near this size, quiet rows are frozen to disk. If
     /// that is not enough, a large view is suspended or, if none can be, input is refused. For a gateway,
-    /// the memory for the rows that its reads fetch [default: 4096].
+    /// the memory for all its requests. Past that, the greediest fails [default: 8192].
     #[arg(long, env = "SKEWPROOF_MEMORY_LIMIT_MIB")]
     memory_limit_mib: Option<u32>,
     // Gains a bound on the disk and the store that a runaway view can fill. Off because we cannot know

@@ -107,7 +107,6 @@ struct Shared {
     polls: Polls,
     slow_readers: Arc<Backlogs>,
     staleness: staleness::Staleness,
-    memory: Arc<memory::Pool>,
     pools: Pools,
     batches: batches::Batches,
     connections: Connections,
@@ -200,15 +199,15 @@ impl Client {
             .unzip();
         let pins = Pins::new(endpoint.clone(), control.clone());
         let (polls, poll_tasks) = Polls::new();
+        let pools = Pools::new();
         let shared = Shared {
             endpoint,
             control,
             pins,
             polls,
-            slow_readers: Arc::default(),
+            slow_readers: Backlogs::within(pools.common_claim("slow subscribers")).into(),
             staleness: staleness::Staleness::default(),
-            memory: Arc::default(),
-            pools: Pools::new(),
+            pools,
             batches: batches::Batches::default(),
             connections: Connections::default(),
             appender,
@@ -411,13 +410,6 @@ impl Client {
             Pinned::View(remote::Provider::of(state, view).view)
         })
         .await
-    }
-
-    /// Changes how much memory the rows that one-off reads fetch may take together, and
-    /// how much what is held for subscriptions may.
-    pub fn limit_read_memory(&self, bytes: usize) {
-        self.0.memory.set_limit(bytes);
-        self.0.pools.limit_subscriptions(bytes);
     }
 
     /// The memory that its users share.

@@ -1,52 +1,30 @@
-//! Counts the memory that one-off reads take for what they fetch from workers, against one limit for
-//! the whole gateway. `pools.rs` has the other kinds of memory.
+//! Counts the memory of one read, in one of the gateway's [pools](crate::Pools).
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
+use skewproof_net::lock;
 use skewproof_query::SqlError;
-use skewproof_serve::Memory;
+use skewproof_serve::{Account, Claim, FairPool, Memory};
 
-pub(crate) const DEFAULT_LIMIT_BYTES: usize = 4 << 30;
-/// Each read may take this much without counting, so a small one runs while a large one has the rest.
-const FREE_BYTES: usize = 4 << 20;
+use crate::pools::NO_USER;
 
-pub(crate) struct Pool {
-    limit_bytes: AtomicUsize,
-    taken_bytes: AtomicUsize,
-}
+/// Each read may take this much without counting, so most take no lock that others want.
+const FREE_BYTES: usize = 1 << 20;
 
-impl Default for Pool {
-    fn default() -> Self {
-        Self::new(DEFAULT_LIMIT_BYTES)
-    }
-}
-
-impl Pool {
-    pub fn new(limit_bytes: usize) -> Self {
-        Self {
-            limit_bytes: limit_bytes.into(),
-            taken_bytes: 0.into(),
-        }
-    }
-
-    pub fn set_limit(&self, bytes: usize) {
-        self.limit_bytes.store(bytes, Relaxed);
-    }
-}
-
-/// The memory of one read's rows. Dropping it frees that for other reads.
+/// The memory of one read's rows. Dropping it frees that for other requests.
 pub struct ReadMemory {
-    pool: Arc<Pool>,
-    taken_bytes: AtomicUsize,
+    pool: Arc<FairPool>,
+    claim: Mutex<Option<Claim>>,
     peak_bytes: AtomicUsize,
 }
 
 impl ReadMemory {
-    pub(crate) fn new(pool: Arc<Pool>) -> Self {
+    /// Nothing of `pool` yet.
+    pub fn new(pool: &Arc<FairPool>) -> Self {
         Self {
-            pool,
-            taken_bytes: 0.into(),
+            pool: pool.clone(),
+            claim: Mutex::default(),
             peak_bytes: 0.into(),
         }
     }
@@ -54,55 +32,53 @@ impl ReadMemory {
     pub(crate) fn peak_bytes(&self) -> usize {
         self.peak_bytes.load(Relaxed)
     }
+
+    fn account(&self) -> Option<Account> {
+        lock(&self.claim).as_ref().map(|it| it.account().clone())
+    }
+
+    /// Returns once what it now holds must be given up.
+    pub(crate) async fn evicted(&self) -> SqlError {
+        match self.account() {
+            Some(account) => account.evicted().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Notes that the rows are finished, and can no longer be given up.
+    pub fn finish(&self) -> Result<(), SqlError> {
+        self.account().map_or(Ok(()), |it| it.protect())
+    }
 }
 
 impl Memory for ReadMemory {
     fn set(&self, bytes: usize) -> Result<(), SqlError> {
         self.peak_bytes.fetch_max(bytes, Relaxed);
-        let (old, new) = (
-            self.taken_bytes.load(Relaxed),
-            bytes.saturating_sub(FREE_BYTES),
-        );
-        if old == new {
+        let (mut claim, bytes) = (lock(&self.claim), bytes.saturating_sub(FREE_BYTES));
+        if bytes == 0 && claim.is_none() {
             return Ok(());
         }
-        let limit = self.pool.limit_bytes.load(Relaxed);
-        let take = |taken: usize| {
-            (taken - old)
-                .checked_add(new)
-                .filter(|it| new < old || *it <= limit)
-        };
-        if (self.pool.taken_bytes.fetch_update(Relaxed, Relaxed, take)).is_err() {
-            let message = format!(
-                "out of memory: a gateway's reads may fetch {} MiB together; add a filter or a limit",
-                limit >> 20
-            );
-            return Err(SqlError::new("53200", message));
-        }
-        self.taken_bytes.store(new, Relaxed);
-        Ok(())
-    }
-}
-
-impl Drop for ReadMemory {
-    fn drop(&mut self) {
-        (self.pool.taken_bytes).fetch_sub(*self.taken_bytes.get_mut(), Relaxed);
+        (claim.get_or_insert_with(|| self.pool.account(NO_USER).claim())).set(bytes)
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::Pools;
 
     #[test]
-    fn a_full_pool_refuses_large_reads_only_and_is_whole_again_afterwards() {
-        let pool = Arc::<Pool>::default();
-        pool.set_limit(8 * FREE_BYTES);
-        let [large, small] = [(); 2].map(|()| ReadMemory::new(pool.clone()));
-        large.set(9 * FREE_BYTES).unwrap();
-        small.set(FREE_BYTES).unwrap();
-        assert_eq!(small.set(FREE_BYTES + 1).unwrap_err().code, "53200");
-        drop(large);
-        small.set(9 * FREE_BYTES).unwrap();
+    fn a_finished_read_keeps_its_memory_and_a_running_one_gives_way() {
+        let pools = Pools::new();
+        pools.set_limit(80 << 20);
+        let [first, second] = [(); 2].map(|()| ReadMemory::new(&pools.reads));
+        let query = ReadMemory::new(&pools.queries);
+        first.set(50 << 20).unwrap();
+        query.set(30 << 20).unwrap();
+        assert_eq!(first.finish().unwrap_err().code, "53200");
+        query.set(50 << 20).and_then(|()| query.finish()).unwrap();
+        assert_eq!(second.set(30 << 20).unwrap_err().code, "53200");
+        drop(query);
+        second.set(70 << 20).unwrap();
     }
 }

@@ -96,7 +96,7 @@ impl Client {
             client: self,
             view: &selection.view,
             search: search.clone(),
-            memory: ReadMemory::new(self.0.memory.clone()),
+            memory: ReadMemory::new(&self.0.pools.reads),
             held: Mutex::default(),
         };
         let rest = |(partition, &prefix)| Rest {
@@ -123,6 +123,7 @@ impl Client {
         search.keep_first(&mut rows);
         rows.drain(..selection.offset.min(rows.len()));
         (rows.iter_mut()).for_each(|row| drop(row.drain(..search.order.len().min(row.len()))));
+        read.memory.finish()?;
         Ok(Fetched {
             rows,
             version: cut.version,

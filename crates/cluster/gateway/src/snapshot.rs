@@ -161,7 +161,7 @@ impl Snapshot {
         let cells = (client.remote(pin)).cells(Provider::of(&pin.state, rows.view.id), None)?;
         cells.check_complete()?;
         let rows = pin.state.provided(rows);
-        let memory = ReadMemory::new(client.0.memory.clone());
+        let memory = ReadMemory::new(&client.0.pools.reads);
         let rows = match read {
             Read::Export(_, outlet) if is_export(&rows) => {
                 let outcome = outlet.export(&rows, &cells, &memory).await;
@@ -181,6 +181,7 @@ impl Snapshot {
                 skewproof_serve::aggregate(&aggregation, &cells, &memory).await?
             }
         };
+        memory.finish()?;
         Ok(Fetched {
             rows,
             version: pin.version(),

@@ -55,7 +55,7 @@ pub struct NodeConfig {
     /// The directory for the node's own files. Deleting it loses no data.
     pub dir: PathBuf,
     /// For a worker: the bytes of state at which the cluster refuses further input. For a gateway:
-    /// the bytes that its reads may fetch together.
+    /// the bytes that all its requests may hold together.
     pub memory_limit: Option<u64>,
     /// For a worker: see [`worker::Limits`].
     pub hot_limit: Option<u64>,
@@ -120,7 +120,7 @@ pub async fn run_client(
     let (client, tasks) = Client::new(endpoint, inbox, log);
     (setup.config.presence.client).get_or_init(|| client.clone());
     if let Some(bytes) = memory_limit {
-        client.limit_read_memory(bytes as usize);
+        client.pools().set_limit(bytes as usize);
     }
     for (thread, task) in tasks {
         let ended = start(thread, task, ingest)?;

@@ -9,6 +9,7 @@ use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use bytes::Bytes;
 use futures::StreamExt;
+use skewproof_gateway::Client;
 use skewproof_query::SqlError;
 use skewproof_serve::{Claim, FairPool};
 
@@ -39,9 +40,10 @@ pub struct Held {
 }
 
 impl Bodies {
-    pub fn new() -> Self {
+    pub fn new(client: &Client) -> Self {
+        let limit = &client.pools().limit;
         Self {
-            room: FairPool::new("bodies of requests", MAX_HELD_BYTES, LEFT_TO_OTHERS_BYTES),
+            room: limit.pool("bodies of requests", MAX_HELD_BYTES, LEFT_TO_OTHERS_BYTES),
         }
     }
 

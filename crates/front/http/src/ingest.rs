@@ -144,10 +144,10 @@ fn encoded_stream(uri: &Uri) -> Option<&str> {
 impl Ingest {
     pub fn new(client: Client, users: Option<Users>) -> Self {
         Self {
+            bodies: Bodies::new(&client),
             client,
             users,
             default_user: DEFAULT_USER.into(),
-            bodies: Bodies::new(),
             started: Instant::now(),
             decoders: Mutex::default(),
             decoding_slots: [MAX_DECODERS; 2].map(Semaphore::new).map(Arc::new),

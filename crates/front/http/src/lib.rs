@@ -58,7 +58,7 @@ pub async fn serve(
     let users = gate.as_ref().map(|gate| gate.users.clone());
     let ingest = Arc::new(Ingest::new(client.clone(), users.clone()));
     // Queries have a separate memory budget, so that readers cannot cause producers to be refused.
-    let bodies = body::Bodies::new();
+    let bodies = body::Bodies::new(&client);
     let many_queries = post(events::post).with_state((client.clone(), bodies.clone()));
     let mut guarded = Router::new()
         // A POST is handled by `answer` below. These routes only give other methods their 405.

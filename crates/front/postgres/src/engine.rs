@@ -11,9 +11,11 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use skewproof_execute::{Budget, Held, MemoryPool, order_inputs, rows_bytes};
+use skewproof_execute::{Budget, order_inputs, rows_bytes};
+use skewproof_gateway::{Client, ReadMemory};
 use skewproof_query::plan::{Plan, Query, Source};
 use skewproof_query::{Expr, Row, SqlError, contain};
+use skewproof_serve::Memory;
 use tokio::runtime::Runtime;
 use tokio::sync::{Semaphore, oneshot};
 use tokio::task::JoinSet;
@@ -30,7 +32,6 @@ const TIME_SLICE: Duration = Duration::from_millis(5);
 const MAX_RUNNING: usize = 256;
 /// The executor recurses once for each operator, whose number the binder bounds.
 const STACK_BYTES: usize = 16 << 20;
-const MEMORY_LIMIT_BYTES: usize = 1 << 30;
 /// A simple query over no more than this takes less time than a change of threads would.
 const MAX_INLINE_BYTES: usize = 16 << 10;
 const MAX_SIMPLE_TERMS: usize = 32;
@@ -42,7 +43,6 @@ pub(crate) struct Engine(Arc<Shared>);
 struct Shared {
     threads: Option<Runtime>,
     cores: Arc<Semaphore>,
-    memory: Arc<MemoryPool>,
     plans: Plans,
 }
 
@@ -54,14 +54,29 @@ impl Drop for Shared {
     }
 }
 
+/// The memory of a query, and then of its result until that has been delivered.
+pub(crate) type Held = Arc<ReadMemory>;
+
 /// The rows that a query has fetched.
 pub(crate) struct Inputs {
     rows: Vec<(Source, Vec<Row>)>,
     budget: Budget,
+    memory: Held,
     largest_bytes: usize,
 }
 
 impl Inputs {
+    pub fn new(client: &Client) -> Self {
+        let memory = Arc::new(ReadMemory::new(&client.pools().queries));
+        let counted = memory.clone();
+        Self {
+            rows: Vec::new(),
+            budget: Budget::new(Box::new(move |bytes| counted.set(bytes))),
+            memory,
+            largest_bytes: 0,
+        }
+    }
+
     /// All but the largest input count against the pool. That one counts only against the
     /// client's limit on what reads fetch, so any view that can be read can also be queried.
     pub fn add(&mut self, source: Source, rows: Vec<Row>) -> Result<(), SqlError> {
@@ -86,16 +101,7 @@ impl Engine {
             threads: Some(threads),
             cores: Arc::new(Semaphore::new(CORES)),
             plans: Plans::default(),
-            memory: MemoryPool::new(MEMORY_LIMIT_BYTES),
         })))
-    }
-
-    pub fn inputs(&self) -> Inputs {
-        Inputs {
-            rows: Vec::new(),
-            budget: Budget::new(self.0.memory.clone()),
-            largest_bytes: 0,
-        }
     }
 
     /// The result of `query`, and the memory that it takes. Dropping the future stops it.
@@ -108,10 +114,10 @@ impl Engine {
         let is_inline = inputs.largest_bytes <= MAX_INLINE_BYTES && is_simple(&query);
         let run = move |pause: &dyn Fn() -> Result<(), SqlError>| {
             order_inputs(&query, &mut inputs.rows);
-            let rows = skewproof_execute::run(&query, &inputs.rows, &inputs.budget, pause);
+            let rows = skewproof_execute::run(&query, &inputs.rows, &inputs.budget, pause)?;
             // All other memory is back in the pool before the client can send its next statement.
-            let held = inputs.budget.keep(rows.as_deref().map_or(0, rows_bytes));
-            rows.map(|rows| (rows, held))
+            inputs.budget.keep(rows_bytes(&rows))?;
+            inputs.memory.finish().map(|()| (rows, inputs.memory))
         };
         if is_inline {
             return contain(|| run(&|| Ok(())));

@@ -35,7 +35,6 @@ mod write;
 
 pub use engine::QUERY_THREAD;
 pub use queries::{Answer, Queries};
-use skewproof_execute::Held;
 use skewproof_gateway::ReadMemory;
 use skewproof_query::{Column, Row};
 pub use subscribe::Subscribing;
@@ -48,7 +47,7 @@ struct ResultSet {
     /// Gives the rows instead, if they are many and the reader has allowed that.
     flow: Option<Box<flow::Flow>>,
     /// Counts computed rows against the gateway's limit until the client has taken them.
-    _memory: (Option<Held>, Option<ReadMemory>),
+    _memory: (Option<engine::Held>, Option<ReadMemory>),
 }
 
 impl ResultSet {

@@ -6,7 +6,6 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
 use futures::future::OptionFuture;
-use skewproof_execute::Held;
 use skewproof_gateway::{
     Asker, Client, Fetched, Marker, Outlet, Read, Reads, Snapshot, Unfinished,
 };
@@ -16,7 +15,7 @@ use skewproof_serve::{has_threshold, is_export, is_light};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
-use crate::engine::{Engine, TIME_LIMIT};
+use crate::engine::{Engine, Held, Inputs, TIME_LIMIT};
 use crate::environment::{Context, Moment, Need};
 use crate::error::timed_out;
 use crate::flow::{Flow, Flows};
@@ -383,7 +382,8 @@ impl Reading {
         if sources.len() > 1 && sources.iter().any(|each| !matches!(each, Source::Table(_))) {
             self.snapshot().await?;
         }
-        let (mut inputs, mut memory, mut merged_memory) = (engine.inputs(), Vec::new(), Vec::new());
+        let (mut inputs, mut memory, mut merged_memory) =
+            (Inputs::new(&self.client), Vec::new(), Vec::new());
         for source in sources {
             if let (Source::View(selection), Some((writes, draft))) = (&source, uncommitted)
                 && let Some(mut read) = TableRead::new(writes, draft, selection).await?
@@ -438,7 +438,7 @@ impl Reading {
         engine: &Engine,
     ) -> Result<(Vec<Row>, Held), SqlError> {
         let source = Source::View(read.stored_rows().into());
-        let (finish, mut inputs) = (read.finish(source.clone()), engine.inputs());
+        let (finish, mut inputs) = (read.finish(source.clone()), Inputs::new(&self.client));
         let (reading, threads, all) = (self.clone(), engine.clone(), source.clone());
         let merging = async move {
             let mut memory = Vec::new();

@@ -34,7 +34,7 @@ use skewproof_query::{Columns, Expr, Row, SqlError, Value};
 use computed::Memo;
 use join::HashTable;
 use memory::Reservation;
-pub use memory::{Budget, Held, MemoryPool, rows_bytes};
+pub use memory::{Allowance, Budget, rows_bytes};
 pub use sort::order_inputs;
 pub use stretch::{Prefix, window_rows};
 

@@ -1,12 +1,10 @@
-//! Counts the memory that queries hold, against one limit for all of them.
+//! Counts the memory that queries hold, against a limit that their caller keeps.
 //!
-//! A query's [`Budget`] takes memory from the [`MemoryPool`] a chunk at a time and returns it when
-//! the query ends. Its first chunk is free, so a small query runs even while a large one has the
-//! whole pool. A text that several rows share is counted for each, so the count errs on the high side.
+//! A query's [`Budget`] takes memory from its [`Allowance`] a chunk at a time and returns it when
+//! the query ends. Its first chunk is free, so a small query runs even while a large one has all
+//! the rest. A text that several rows share is counted for each, so the count errs on the high side.
 
 use std::cell::Cell;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use skewproof_query::{Row, SqlError, Value};
 
@@ -19,68 +17,42 @@ const ALLOCATION_BYTES: usize = 16;
 /// The most that a decimal of any length takes.
 const LONG_DECIMAL_BYTES: usize = 2_000;
 
-/// The memory that all of a gateway's queries share.
-#[derive(Debug)]
-pub struct MemoryPool {
-    limit_bytes: usize,
-    taken_bytes: AtomicUsize,
-}
+/// Is told how many bytes a query now takes, and fails with SQLSTATE 53200 if it may not.
+pub type Allowance = Box<dyn Fn(usize) -> Result<(), SqlError> + Send + Sync>;
 
-impl MemoryPool {
-    /// A pool of which nothing is taken.
-    pub fn new(limit_bytes: usize) -> Arc<Self> {
-        let taken_bytes = AtomicUsize::new(0);
-        Arc::new(Self {
-            limit_bytes,
-            taken_bytes,
-        })
-    }
-}
-
-/// One query's share of a [`MemoryPool`].
-#[derive(Debug)]
+/// The memory of one query.
 pub struct Budget {
-    pool: Arc<MemoryPool>,
+    allowance: Allowance,
     used_bytes: Cell<usize>,
     taken_bytes: Cell<usize>,
 }
 
 impl Budget {
     /// A budget of which nothing is used.
-    pub fn new(pool: Arc<MemoryPool>) -> Self {
+    pub fn new(allowance: Allowance) -> Self {
         Self {
-            pool,
+            allowance,
             used_bytes: Cell::new(0),
             taken_bytes: Cell::new(0),
         }
     }
 
-    /// Counts more memory as used, or fails with SQLSTATE 53200 if the pool does not have it.
+    /// Counts more memory as used, if it is allowed.
     pub fn charge(&self, bytes: usize) -> Result<(), SqlError> {
         let used = self.used_bytes.get().saturating_add(bytes);
         let lacking = used.saturating_sub(CHUNK_BYTES + self.taken_bytes.get());
         if lacking > 0 {
-            let (more, limit) = (lacking.max(CHUNK_BYTES), self.pool.limit_bytes);
-            let take = |taken: usize| taken.checked_add(more).filter(|&taken| taken <= limit);
-            if (self.pool.taken_bytes.fetch_update(Relaxed, Relaxed, take)).is_err() {
-                let message = format!(
-                    "out of memory: a gateway's ad hoc queries may hold {} MiB together",
-                    limit >> 20
-                );
-                return Err(SqlError::new("53200", message));
-            }
-            self.taken_bytes.set(self.taken_bytes.get() + more);
+            let taken = (self.taken_bytes.get()).saturating_add(lacking.max(CHUNK_BYTES));
+            (self.allowance)(taken.min(usize::MAX / 2))?;
+            self.taken_bytes.set(taken);
         }
         self.used_bytes.set(used);
         Ok(())
     }
 
-    /// Ends the query, and returns to the pool all but what its result of `bytes` needs.
-    pub fn keep(self, bytes: usize) -> Held {
-        let bytes = (bytes.saturating_sub(CHUNK_BYTES)).min(self.taken_bytes.get());
-        self.taken_bytes.update(|taken| taken - bytes);
-        let pool = self.pool.clone();
-        Held { pool, bytes }
+    /// Ends the query, and gives back all but what its result of `bytes` needs.
+    pub fn keep(self, bytes: usize) -> Result<(), SqlError> {
+        (self.allowance)((bytes.saturating_sub(CHUNK_BYTES)).min(self.taken_bytes.get()))
     }
 
     pub(crate) fn reserve(&self) -> Reservation<'_> {
@@ -88,25 +60,6 @@ impl Budget {
             budget: self,
             bytes: 0,
         }
-    }
-}
-
-impl Drop for Budget {
-    fn drop(&mut self) {
-        (self.pool.taken_bytes).fetch_sub(self.taken_bytes.get(), Relaxed);
-    }
-}
-
-/// The memory of a result that has not been delivered. Dropping it returns that to the pool.
-#[derive(Debug)]
-pub struct Held {
-    pool: Arc<MemoryPool>,
-    bytes: usize,
-}
-
-impl Drop for Held {
-    fn drop(&mut self) {
-        (self.pool.taken_bytes).fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -173,13 +126,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_full_pool_refuses_large_queries_only_and_is_whole_again_afterwards() {
-        let pool = MemoryPool::new(8 * CHUNK_BYTES);
-        let (large, small) = (Budget::new(pool.clone()), Budget::new(pool.clone()));
-        large.charge(9 * CHUNK_BYTES).unwrap();
-        small.charge(CHUNK_BYTES).unwrap();
-        assert_eq!(small.charge(1).unwrap_err().code, "53200");
-        drop(large);
-        small.charge(8 * CHUNK_BYTES).unwrap();
+    fn a_small_query_runs_when_nothing_more_is_allowed() {
+        let budget = Budget::new(Box::new(|_| Err(SqlError::new("53200", "full"))));
+        budget.charge(CHUNK_BYTES).unwrap();
+        assert_eq!(budget.charge(1).unwrap_err().code, "53200");
     }
 }

@@ -8,7 +8,7 @@ use skewproof_query::{Row, SqlError};
 use crate::accumulator::Accumulator;
 use crate::sort::Sorted;
 use crate::window::Partition;
-use crate::{Budget, Executor, MemoryPool};
+use crate::{Budget, Executor};
 
 /// An aggregate of some rows. It lacks some of them if that is an error.
 pub(crate) type Total = (Accumulator, Result<(), SqlError>);
@@ -111,7 +111,7 @@ fn with_partition<T>(
     };
     let rows = rows.into_iter().inspect(|_| skewproof_slice::spend(1));
     let rows = Vec::from_iter(rows.map(sorted));
-    let budget = Budget::new(MemoryPool::new(usize::MAX / 2));
+    let budget = Budget::new(Box::new(|_| Ok(())));
     let pause = || {
         skewproof_slice::spend(crate::STEPS_PER_PAUSE as usize);
         Ok(())

@@ -300,7 +300,7 @@ impl Poll<'_> {
             rows,
             version,
             cost: Cost::default(),
-            memory: ReadMemory::new(self.client.0.memory.clone()),
+            memory: ReadMemory::new(&self.client.0.pools.reads),
         }
     }
 }

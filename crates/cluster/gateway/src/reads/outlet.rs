@@ -11,7 +11,11 @@ use skewproof_serve::{
 };
 use tokio::sync::{Notify, mpsc};
 
+use crate::ReadMemory;
+
+/// Pages wait for the client in pieces, so that an export which is evicted leaves little behind.
 const WAITING_PAGES: usize = 4;
+const PIECE_BYTES: usize = 256 << 10;
 /// A search by a threshold is given up for an export once it holds this much. See journal/bug-statement-in-parts.md.
 const MAX_SEARCH_BYTES: usize = 16 << 20;
 
@@ -63,7 +67,7 @@ impl Outlet {
         &self,
         selection: &Selection,
         cells: &impl Cells,
-        memory: &impl Memory,
+        memory: &ReadMemory,
     ) -> Result<Vec<Row>, ReadError> {
         if has_threshold(selection) {
             let bounded = SearchMemory {
@@ -85,17 +89,23 @@ impl Outlet {
             other => other,
         };
         while let Some(page) = export.next_page().await.map_err(too_late)? {
+            memory.set(export.bytes() + Recording::MAX_BYTES.min(bytes as usize))?;
             bytes = bytes.saturating_add(page.listed_bytes());
             held.extend((page.listed_bytes() > 0).then_some(page));
             if bytes > Recording::MAX_BYTES as u64 {
                 self.is_open.store(true, Relaxed);
                 self.opened.notify_one();
-                for page in held.drain(..) {
-                    let sent = self.pages.send(page).await;
+                for piece in held.drain(..).flat_map(|it| it.into_pieces(PIECE_BYTES)) {
+                    let sent = tokio::select! {
+                        biased;
+                        sent = self.pages.send(piece) => sent,
+                        error = memory.evicted() => return Err(error.into()),
+                    };
                     sent.map_err(|_| SqlError::new("57014", "nobody waits for these rows"))?;
                 }
             }
         }
+        memory.set(if self.is_open() { 0 } else { bytes as usize })?;
         Ok(held.iter().flat_map(RowPage::rows).map(Row::from).collect())
     }
 }

@@ -103,6 +103,7 @@ impl Client {
     /// Runs this gateway's share of the sinks. One poll can take long, so it wants a thread of its own.
     pub async fn run_sinks(self, receivers: Arc<dyn Receivers>) -> Infallible {
         let (tasks, mut started) = mpsc::unbounded_channel();
+        let budget = budget::Budget::new(self.0.pools.common_claim("sinks"));
         let sinks = Arc::new(Sinks {
             client: self,
             receivers,
@@ -110,7 +111,7 @@ impl Client {
             running: Mutex::default(),
             followers: live::Followers::default(),
             missed: retrace::Queue::default(),
-            budget: budget::Budget::default(),
+            budget,
         });
         sinks.start(sinks.clone().share_out());
         sinks.start(sinks.clone().report_versions());

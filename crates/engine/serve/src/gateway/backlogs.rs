@@ -3,18 +3,21 @@
 //! One reader's backlog is bounded by the size of its result, but there may be thousands. Past a
 //! limit, the subscriptions with the largest backlogs are ended. Readers that have stopped have a much
 //! lower limit than those that are only slow. The largest backlog does not count, so that a reader
-//! who is alone in being behind is never ended.
+//! who is alone in being behind is ended only by the limit on all of the gateway's memory.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::sync::{Mutex, Weak};
 
+use crate::gateway::fair_pool::Claim;
 use crate::gateway::inbox::{Inbox, lock};
 
 /// The most that the readers which have stopped may take.
 const STOPPED_BYTES: usize = 64 << 20;
 /// The most that all may take.
 const ALL_BYTES: usize = 1 << 30;
+/// Memory is claimed in these, so that most changes of a backlog change no claim.
+const CLAIMED_UNIT_BYTES: usize = 1 << 20;
 
 /// The backlogs of the readers that are behind.
 #[derive(Debug, Default)]
@@ -30,6 +33,7 @@ struct Ledger {
     by_reader: BTreeMap<u64, Backlog>,
     /// The bytes of the readers that are only slow, and of those that have stopped.
     sums: [usize; 2],
+    memory: Option<Claim>,
 }
 
 impl Ledger {
@@ -39,8 +43,18 @@ impl Ledger {
         Some(backlog)
     }
 
+    /// Whether the gateway has the memory for them all.
+    fn claim(&mut self) -> bool {
+        let bytes = (self.sums[0] + self.sums[1]) / CLAIMED_UNIT_BYTES * CLAIMED_UNIT_BYTES;
+        self.memory.as_mut().is_none_or(|it| it.set(bytes).is_ok())
+    }
+
     /// A reader that must be ended.
-    fn culprit(&self) -> Option<u64> {
+    fn culprit(&mut self) -> Option<u64> {
+        if !self.claim() {
+            let largest = self.by_reader.iter().max_by_key(|(_, it)| it.bytes);
+            return largest.map(|(reader, _)| *reader);
+        }
         let ([slow, stopped], all) = (self.sums, &self.by_reader);
         let of_stopped =
             (stopped > STOPPED_BYTES).then(|| excess(all, STOPPED_BYTES, |it| it.has_stopped));
@@ -58,6 +72,13 @@ pub(super) struct Backlog {
 }
 
 impl Backlogs {
+    /// None yet. Their sum will be `memory`, whose account must be protected.
+    pub fn within(memory: Claim) -> Self {
+        let backlogs = Self::default();
+        lock(&backlogs.ledger).memory = Some(memory);
+        backlogs
+    }
+
     /// About the memory that they take together, plus that of the largest update since the last call.
     pub fn take_load(&self) -> usize {
         let waiting: usize = lock(&self.ledger).sums.iter().sum();
@@ -88,7 +109,10 @@ impl Backlogs {
     }
 
     pub(super) fn forget(&self, reader: u64) {
-        lock(&self.ledger).remove(reader);
+        let mut all = lock(&self.ledger);
+        if all.remove(reader).is_some() {
+            all.claim();
+        }
     }
 }
 
@@ -107,6 +131,22 @@ fn excess(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_largest_is_ended_when_the_gateway_has_no_more_memory() {
+        let pool = crate::MemoryLimit::new(100 << 20).pool("tests", ALL_BYTES, 0);
+        let backlogs = Backlogs::within(pool.account("").claim());
+        let ended = |reader, bytes| {
+            let backlog = Backlog {
+                inbox: Weak::new(),
+                bytes,
+                has_stopped: false,
+            };
+            backlogs.note(reader, backlog).len()
+        };
+        assert_eq!([ended(0, 60 << 20), ended(1, 40 << 20)], [0, 1]);
+        assert_eq!(backlogs.take_load(), 40 << 20);
+    }
 
     #[test]
     fn the_largest_of_many_are_ended_and_readers_that_stopped_much_sooner() {

@@ -19,6 +19,8 @@ use crate::{Cells, ReadError, RowPage};
 
 /// How many spanning groups make one page.
 const GROUPS_IN_A_PAGE: usize = 4 << 10;
+/// About the memory of a spanning group.
+const GROUP_BYTES: usize = 256;
 
 /// Whether a selection may have very many rows, and can be read as an [`Export`].
 pub fn is_export(selection: &Selection) -> bool {
@@ -41,6 +43,8 @@ pub struct Export<'a, C> {
     passes: Passes<'a, C>,
     /// Those of the first pass that have come, and are yet to be given.
     pages: Vec<AggregatePage>,
+    /// The memory of the last round trip's pages.
+    trip_bytes: usize,
     /// The groups of the last pass, and how many have been given.
     spanning: (GroupList<Group>, usize),
 }
@@ -70,14 +74,21 @@ impl<'a, C: Cells> Export<'a, C> {
             passes: Passes::new(cells, selection, bucketing.clone()),
             bucketing,
             pages: Vec::new(),
+            trip_bytes: 0,
             spanning: Default::default(),
         }
+    }
+
+    /// About the memory that it holds, with the last page and the next round trip's answers.
+    pub fn bytes(&self) -> usize {
+        2 * self.trip_bytes + self.spanning.0.iter().len() * GROUP_BYTES
     }
 
     /// Some more rows, which may be none, unless all have been given.
     pub async fn next_page(&mut self) -> Result<Option<RowPage>, ReadError> {
         if self.pages.is_empty() {
             self.pages = self.passes.next().await?.unwrap_or_default();
+            self.trip_bytes = self.pages.iter().map(|it| it.rows.bytes()).sum();
         }
         if let Some(page) = self.pages.pop() {
             return Ok(Some(page.rows));

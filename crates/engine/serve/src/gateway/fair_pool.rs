@@ -6,16 +6,22 @@
 //!
 //! Small claims are counted apart from large ones, against limits of the same size. So a user's large
 //! requests never hold up its small ones.
+//!
+//! All of a gateway's pools are also under [one limit](MemoryLimit).
+
+mod limit;
 
 use std::collections::{BTreeMap, BinaryHeap};
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
-use std::sync::{Arc, Mutex};
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use skewproof_query::SqlError;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+pub use self::limit::MemoryLimit;
+use self::limit::Pools;
 use crate::gateway::inbox::lock;
 
 const SMALL_BYTES: usize = 4 << 20;
@@ -35,9 +41,9 @@ const LONGEST_WAIT: Duration = Duration::from_secs(120);
 pub struct FairPool {
     /// What it holds, for errors.
     contents: &'static str,
-    /// Of accounts and of tickets.
-    last_id: AtomicU64,
-    books: Mutex<Books>,
+    limit: Arc<MemoryLimit>,
+    /// Which of that limit's books are its own.
+    index: usize,
 }
 
 #[derive(Debug, Default)]
@@ -79,7 +85,7 @@ struct Holder {
     id: u64,
     /// Both change only while the pool's books are locked.
     is_protected: AtomicBool,
-    is_evicted: AtomicBool,
+    evicted_with: OnceLock<SqlError>,
     eviction: Notify,
 }
 
@@ -99,17 +105,17 @@ struct Ticket<'a> {
 
 impl<'a> Ticket<'a> {
     fn new(holder: &'a Holder, bytes: usize) -> Self {
-        let (ledger, id) = (ledger_of(bytes), holder.pool.last_id.fetch_add(1, SeqCst));
-        let waiting = &mut lock(&holder.pool.books).ledgers[ledger].waiting;
-        waiting.insert((holder.user.clone(), id), bytes);
+        let (ledger, id) = (ledger_of(bytes), holder.pool.new_id());
+        let key = (holder.user.clone(), id);
+        (holder.pool).with_books(|it| it.ledgers[ledger].waiting.insert(key, bytes));
         Self { holder, ledger, id }
     }
 }
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        let waiting = &mut lock(&self.holder.pool.books).ledgers[self.ledger].waiting;
-        waiting.remove(&(self.holder.user.clone(), self.id));
+        let key = (self.holder.user.clone(), self.id);
+        (self.holder.pool).with_books(|it| it.ledgers[self.ledger].waiting.remove(&key));
     }
 }
 
@@ -118,27 +124,23 @@ fn ledger_of(bytes: usize) -> usize {
 }
 
 impl FairPool {
-    /// A pool of `limit_bytes`, of which one user may hold all but `reserve_bytes`.
-    pub fn new(contents: &'static str, limit_bytes: usize, reserve_bytes: usize) -> Arc<Self> {
-        let pool = Self {
-            contents,
-            last_id: 0.into(),
-            books: Mutex::default(),
-        };
-        pool.set_limit(limit_bytes, reserve_bytes);
-        Arc::new(pool)
+    fn with_books<T>(&self, work: impl FnOnce(&mut Books) -> T) -> T {
+        work(&mut lock(&self.limit.pools).books[self.index])
+    }
+
+    fn new_id(&self) -> u64 {
+        self.limit.last_id.fetch_add(1, SeqCst)
     }
 
     /// Changes the limits for later claims.
     pub fn set_limit(&self, limit_bytes: usize, reserve_bytes: usize) {
-        let mut books = lock(&self.books);
-        (books.limit_bytes, books.reserve_bytes) = (limit_bytes, reserve_bytes);
+        self.with_books(|it| (it.limit_bytes, it.reserve_bytes) = (limit_bytes, reserve_bytes));
     }
 
     /// About the most that it has held since the last call.
     pub fn take_peak(&self) -> usize {
         let take = |ledger: &mut Ledger| std::mem::replace(&mut ledger.peak_bytes, ledger.bytes);
-        lock(&self.books).ledgers.iter_mut().map(take).sum()
+        self.with_books(|it| it.ledgers.iter_mut().map(take).sum())
     }
 
     /// A new account of `user`. Whoever holds it must free its memory once it is evicted.
@@ -146,9 +148,9 @@ impl FairPool {
         Account(Arc::new(Holder {
             pool: self.clone(),
             user: user.into(),
-            id: self.last_id.fetch_add(1, SeqCst),
+            id: self.new_id(),
             is_protected: false.into(),
-            is_evicted: false.into(),
+            evicted_with: OnceLock::new(),
             eviction: Notify::new(),
         }))
     }
@@ -225,24 +227,32 @@ impl Ledger {
 }
 
 impl Books {
-    /// Whether there is now room for `user` to have `more` bytes in one of the ledgers.
-    fn make_room(&mut self, ledger: usize, user: &str, more: usize, may_evict: bool) -> bool {
+    /// Whom to evict so that `user` can have `more` bytes in one of the ledgers, if it can at all.
+    fn room(
+        &self,
+        ledger: usize,
+        user: &str,
+        more: usize,
+        may_evict: bool,
+    ) -> Option<Vec<Account>> {
         let ledger = &self.ledgers[ledger];
         let own = ledger.users.get(user).map_or(0, |it| it.bytes) + more;
         let lacking = (ledger.bytes + more).saturating_sub(self.limit_bytes);
         if lacking == 0 {
-            return own <= self.limit_bytes - self.reserve_bytes;
+            return (own <= self.limit_bytes - self.reserve_bytes).then(Vec::new);
         }
         let is_entitled = may_evict && own <= self.reserve_bytes;
-        let Some(victims) = is_entitled.then(|| ledger.victims(lacking, own)).flatten() else {
-            return false;
-        };
-        for victim in victims {
-            (self.ledgers.iter_mut()).for_each(|ledger| ledger.remove(&victim, usize::MAX));
-            victim.0.is_evicted.store(true, SeqCst);
-            victim.0.eviction.notify_waiters();
+        is_entitled.then(|| ledger.victims(lacking, own)).flatten()
+    }
+
+    fn refusal(&self, contents: &str) -> SqlError {
+        let limit = self.limit_bytes >> 20;
+        let mut message = format!("out of memory: a gateway has {limit} MiB for {contents}");
+        if self.reserve_bytes > 0 {
+            let own = (self.limit_bytes - self.reserve_bytes) >> 20;
+            message += &format!(", of which one user may hold {own} MiB");
         }
-        true
+        SqlError::new("53200", message)
     }
 }
 
@@ -258,7 +268,7 @@ impl Account {
     /// Claims `bytes`, and waits for room for as long as other claims are being given back.
     pub async fn wait_for(&self, bytes: usize) -> Result<Claim, SqlError> {
         let (mut claim, began) = (self.claim(), Instant::now());
-        if claim.try_set(bytes, false, Some(u64::MAX))? {
+        if claim.try_set(bytes, false, Some(u64::MAX))?.is_none() {
             return Ok(claim);
         }
         let ticket = Ticket::new(&self.0, bytes);
@@ -266,17 +276,18 @@ impl Account {
         let (mut any, mut own) = ((0, began), (0, began));
         loop {
             let turn = (own.1.elapsed() < PASS_AFTER).then_some(ticket.id);
-            if claim.try_set(bytes, began.elapsed() >= EVICT_AFTER, turn)? {
+            let Some(refusal) = claim.try_set(bytes, began.elapsed() >= EVICT_AFTER, turn)? else {
                 return Ok(claim);
-            }
-            let latest = lock(&self.0.pool.books).ledgers[ticket.ledger].latest_releases(self);
+            };
+            let pool = &self.0.pool;
+            let latest = pool.with_books(|it| it.ledgers[ticket.ledger].latest_releases(self));
             for (seen, latest) in [&mut any, &mut own].into_iter().zip(latest) {
                 if seen.0 != latest {
                     *seen = (latest, Instant::now());
                 }
             }
             if any.1.elapsed() >= STANDSTILL || began.elapsed() >= LONGEST_WAIT {
-                return Err(self.refusal());
+                return Err(refusal);
             }
             sleep(RECHECK_INTERVAL).await;
         }
@@ -284,7 +295,7 @@ impl Account {
 
     /// Keeps it from being evicted, unless it has been already.
     pub fn protect(&self) -> Result<(), SqlError> {
-        let _books = lock(&self.0.pool.books);
+        let _pools = lock(&self.0.pool.limit.pools);
         self.0.is_protected.store(true, SeqCst);
         self.check()
     }
@@ -301,35 +312,14 @@ impl Account {
     }
 
     pub(super) fn check(&self) -> Result<(), SqlError> {
-        if !self.0.is_evicted.load(SeqCst) {
-            return Ok(());
-        }
-        let message = format!(
-            "out of memory: this user held the most of a gateway's memory for {}, and another user needed some",
-            self.0.pool.contents
-        );
-        Err(SqlError::new("53200", message))
-    }
-
-    fn refusal(&self) -> SqlError {
-        let books = lock(&self.0.pool.books);
-        let message = format!(
-            "out of memory: a gateway has {} MiB for {}, of which one user may hold {} MiB",
-            books.limit_bytes >> 20,
-            self.0.pool.contents,
-            (books.limit_bytes - books.reserve_bytes) >> 20
-        );
-        SqlError::new("53200", message)
+        self.0.evicted_with.get().cloned().map_or(Ok(()), Err)
     }
 }
 
 impl Claim {
     /// Changes its size without waiting. It fails if there is no room, or if its account is evicted.
     pub fn set(&mut self, bytes: usize) -> Result<(), SqlError> {
-        match self.try_set(bytes, true, None)? {
-            true => Ok(()),
-            false => Err(self.account.refusal()),
-        }
+        self.try_set(bytes, true, None)?.map_or(Ok(()), Err)
     }
 
     /// Changes its size if there is room as things are, and otherwise leaves it.
@@ -347,31 +337,65 @@ impl Claim {
         &self.account
     }
 
-    /// With a `ticket`, it leaves room for what its user waits for with earlier ones.
+    /// With a `ticket`, it leaves room for what its user waits for with earlier ones. Returns the
+    /// refusal, if there is no room.
     fn try_set(
         &mut self,
         bytes: usize,
         may_evict: bool,
         ticket: Option<u64>,
-    ) -> Result<bool, SqlError> {
+    ) -> Result<Option<SqlError>, SqlError> {
         let account = &self.account;
         if bytes == self.bytes {
-            return account.check().map(|()| true);
+            return account.check().map(|()| None);
         }
-        let mut books = lock(&account.0.pool.books);
+        let (mut pools, index) = (lock(&account.0.pool.limit.pools), account.0.pool.index);
         account.check()?;
         let (old, new) = (ledger_of(self.bytes), ledger_of(bytes));
         let kept = if old == new { self.bytes.min(bytes) } else { 0 };
-        let user = &account.0.user;
-        let ahead = ticket.map_or(0, |ticket| books.ledgers[new].awaited_before(user, ticket));
-        let (more, may_evict) = (ahead + bytes - kept, may_evict && ahead == 0);
-        if bytes > self.bytes && !books.make_room(new, user, more, may_evict) {
-            return Ok(false);
+        if bytes > self.bytes {
+            let ledger = &pools.books[index].ledgers[new];
+            let ahead = ticket.map_or(0, |ticket| ledger.awaited_before(&account.0.user, ticket));
+            let may_evict = may_evict && ahead == 0;
+            if let Err(refusal) = self.make_room(&mut pools, bytes, ahead + bytes - kept, may_evict)
+            {
+                return Ok(Some(refusal));
+            }
         }
-        books.ledgers[old].remove(account, self.bytes - kept);
-        books.ledgers[new].add(account, bytes - kept);
+        let ledgers = &mut pools.books[index].ledgers;
+        ledgers[old].remove(account, self.bytes - kept);
+        ledgers[new].add(account, bytes - kept);
         self.bytes = bytes;
-        Ok(true)
+        Ok(None)
+    }
+
+    /// Makes room for it to grow to `bytes`: `more` in its ledger, and then under the gateway's limit.
+    fn make_room(
+        &self,
+        pools: &mut Pools,
+        bytes: usize,
+        more: usize,
+        may_evict: bool,
+    ) -> Result<(), SqlError> {
+        let (Holder { pool, user, .. }, ledger) = (&*self.account.0, ledger_of(bytes));
+        let books = &pools.books[pool.index];
+        let victims = books.room(ledger, user, more, may_evict);
+        for victim in victims.ok_or_else(|| books.refusal(pool.contents))? {
+            let message = format!(
+                "out of memory: this user held the most of a gateway's memory for {}, and another user needed some",
+                pool.contents
+            );
+            pools.evict(&victim, SqlError::new("53200", message));
+        }
+        let growth = bytes - self.bytes;
+        let lacking = (pools.bytes() + growth).saturating_sub(pools.ceiling(ledger));
+        if lacking > 0 {
+            let victims = may_evict.then(|| pools.greedier_than(&self.account, growth, lacking));
+            for victim in (victims.flatten()).ok_or_else(|| pools.error(&self.account))? {
+                pools.evict(&victim, pools.error(&victim));
+            }
+        }
+        Ok(())
     }
 }
 

@@ -109,6 +109,11 @@ impl Held {
         self.bytes + self.packed.bytes()
     }
 
+    /// At least the number of distinct values that its groups' parts list.
+    pub fn listed_values(&self) -> usize {
+        self.listed_values
+    }
+
     /// How many groups it holds.
     pub fn len(&self) -> usize {
         self.groups.len() + self.packed.len()

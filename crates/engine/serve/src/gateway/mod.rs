@@ -52,7 +52,7 @@ pub use backlogs::Backlogs;
 pub use cells::{Cells, Memory, ReadError, Responses, Unavailable};
 pub use errors::{group_errors, groups_can_fail, record_errors, records_can_fail};
 pub use export::{Export, has_threshold, is_export};
-pub use fair_pool::{Account, Claim, FairPool};
+pub use fair_pool::{Account, Claim, FairPool, MemoryLimit};
 pub use lane::{Lane, Leaver, Presence};
 pub use recording::Recording;
 pub use select::{is_light, is_scan, select};

@@ -45,6 +45,27 @@ impl RowPage {
         self.bytes.0 / (4 * size_of::<Value>())
     }
 
+    /// About its memory.
+    pub fn bytes(&self) -> usize {
+        self.bytes.0
+    }
+
+    /// Its rows, in pages of about `bytes` each.
+    pub fn into_pieces(self, bytes: usize) -> impl Iterator<Item = Self> {
+        let width = self.values.len() / self.copies.len().max(1);
+        let rows = self.copies.len().div_ceil(self.bytes.0 / bytes + 1);
+        let (mut copies, mut values) = (self.copies.into_iter(), self.values.into_iter());
+        std::iter::from_fn(move || {
+            let copies = Vec::from_iter(copies.by_ref().take(rows));
+            let values = Vec::from_iter(values.by_ref().take(copies.len() * width));
+            (!copies.is_empty()).then_some(Self {
+                copies,
+                values,
+                bytes: (bytes, bytes as u64),
+            })
+        })
+    }
+
     /// About the memory that a list of its [rows](Self::rows) would take.
     pub fn listed_bytes(&self) -> u64 {
         self.bytes.1

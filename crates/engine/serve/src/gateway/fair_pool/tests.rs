@@ -3,7 +3,7 @@ use super::*;
 const MIB: usize = 1 << 20;
 
 fn pool() -> Arc<FairPool> {
-    FairPool::new("tests", 1000 * MIB, 250 * MIB)
+    MemoryLimit::new(10_000 * MIB).pool("tests", 1000 * MIB, 250 * MIB)
 }
 
 fn take(pool: &Arc<FairPool>, user: &str, mib: usize) -> Option<Claim> {
@@ -27,7 +27,32 @@ fn a_full_pool_takes_room_from_the_largest_user_and_is_whole_again_afterwards() 
     assert_eq!(evicted, [false, true, false, false]);
     drop(claims);
     let is_empty = |ledger: &Ledger| ledger.bytes == 0 && ledger.users.is_empty();
-    assert!(lock(&pool.books).ledgers.iter().all(is_empty));
+    assert!(pool.with_books(|it| it.ledgers.iter().all(is_empty)));
+}
+
+#[test]
+fn past_the_gateways_limit_the_greediest_account_of_any_pool_fails() {
+    let limit = MemoryLimit::new(800 * MIB);
+    let [reads, writes] = ["reads", "writes"].map(|it| limit.pool(it, 1000 * MIB, 0));
+    let (large, small) = (take(&reads, "ann", 400), take(&reads, "ann", 100));
+    let (large, small) = (large.unwrap(), small.unwrap());
+    let mut writing = take(&writes, "bob", 200).unwrap();
+    let refusal = writing.set(600 * MIB).unwrap_err().message;
+    assert!(refusal.contains("limit of 800 MiB") && refusal.ends_with("for writes"));
+    assert!(take(&writes, "ann", 400).is_none() && take(&writes, "ann", 4).is_some());
+    assert!(!is_evicted(&large) && writing.set(300 * MIB).is_ok() && !is_evicted(&small));
+    let eviction = large.account.check().unwrap_err();
+    assert!(eviction.code == "53200" && eviction.message.ends_with("for reads"));
+    drop((large, small, writing));
+    assert_eq!(lock(&limit.pools).bytes(), 0);
+}
+
+#[test]
+fn many_small_accounts_make_their_user_the_greediest() {
+    let pool = MemoryLimit::new(100 * MIB).pool("tests", 1000 * MIB, 0);
+    let ann = Vec::from_iter(std::iter::from_fn(|| take(&pool, "ann", 1)));
+    assert!(ann.len() == 100 && take(&pool, "bob", 3).is_some());
+    assert_eq!(ann.iter().filter(|it| is_evicted(it)).count(), 3);
 }
 
 #[test]

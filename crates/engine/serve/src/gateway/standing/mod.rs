@@ -18,6 +18,7 @@
 
 mod hosting;
 mod membership;
+mod openings;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -25,6 +26,7 @@ use std::time::Duration;
 
 use skewproof_query::{Selection, SqlError, View};
 
+use self::openings::Openings;
 use crate::gateway::alert::Family;
 use crate::gateway::links::{Links, Receiver, RoundError};
 use crate::gateway::quiet::Clock;
@@ -38,12 +40,6 @@ use crate::{Cells, Class, Map, Unavailable};
 const MIN_SCAN_TIME: Duration = Duration::from_millis(50);
 const MAX_SCAN_TIME: Duration = Duration::from_millis(500);
 
-/// A group's distinct values come all at once, and only then count against their user's memory. In a
-/// view without GROUP BY every selection brings them all, so one advance opens new selections only
-/// until they could bring this many. The others wait their turn.
-const OPENING_VALUES: usize = 1 << 20;
-/// How many are opened while the cells' sizes are not known yet.
-const GUESSED_OPENINGS: usize = 8;
 /// After this many rounds in a row that ask no cell anything, the searches are opened again.
 const MAX_IDLE_ROUNDS: u32 = 1000;
 
@@ -72,6 +68,7 @@ pub struct Standing {
     /// The latest version that any reader may have been sent.
     tried: u64,
     has_newcomers: bool,
+    openings: Openings,
 }
 
 impl Standing {
@@ -97,6 +94,7 @@ impl Standing {
             version: None,
             tried: 0,
             has_newcomers: false,
+            openings: Openings::default(),
         }
     }
 
@@ -396,16 +394,15 @@ impl Standing {
     }
 
     fn open_and_close(&mut self, links: &mut Links) {
-        let (mut unused, mut coming, listed) = (Vec::new(), 0, links.most_listed_values());
+        let mut unused = Vec::new();
+        let (listed, has_one_group) = (links.most_listed_values(), self.view.group_keys == 0);
+        self.openings.begin(listed, has_one_group, &self.selections);
         for &id in &self.active {
             let Some(shared) = self.selections.get_mut(&id) else {
                 continue;
             };
-            if self.view.group_keys == 0 && shared.is_new() {
-                if coming >= OPENING_VALUES {
-                    continue;
-                }
-                coming += listed.unwrap_or(OPENING_VALUES / GUESSED_OPENINGS);
+            if shared.is_new() && !self.openings.admit(id) {
+                continue;
             }
             shared.prepare(self.tried, links);
             unused.extend(shared.is_unused(self.tried).then_some(id));
