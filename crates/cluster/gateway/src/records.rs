@@ -12,8 +12,10 @@ use std::sync::Mutex;
 use futures::future::try_join_all;
 use skewproof_control::{Address, ControlState, Cut, Position, timing};
 use skewproof_net::{Call, Endpoint, Notice, Reply, Scan, Stretch, lock};
-use skewproof_query::{RecordSearch, Row, Selection, SqlError, View};
-use skewproof_serve::{MAX_ROWS, Memory, ReadError, Unavailable, values_bytes};
+use skewproof_query::{RecordSearch, Row, SqlError, View};
+use skewproof_serve::{
+    MAX_ROWS, Memory, ReadError, RecordBuckets, RecordGrouping, Unavailable, values_bytes,
+};
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
@@ -28,10 +30,19 @@ struct Rest {
     records: Option<u64>,
 }
 
+/// What one scan has found. It is dropped whole if the scan fails.
+#[derive(Default)]
+struct Found {
+    rows: Vec<Row>,
+    buckets: Option<RecordBuckets>,
+    bytes: usize,
+}
+
 struct Read<'a> {
     client: &'a Client,
     view: &'a View,
     search: RecordSearch,
+    grouping: Option<RecordGrouping>,
     memory: ReadMemory,
     /// The number and the size of the rows that it holds.
     held: Mutex<(usize, usize)>,
@@ -69,33 +80,42 @@ impl Drop for Errand {
 }
 
 impl Snapshot {
-    /// The records of this version that `selection` reads from a stream.
-    pub async fn records(&self, selection: &Selection) -> Result<Fetched, SqlError> {
+    /// The records of this version that `asked` reads from a stream, or its aggregate of them.
+    pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
         let cut = self.pin.state.cut_after(self.version().saturating_sub(1));
-        self.client.records_at(selection, cut.map(|it| &**it)).await
+        self.client.records_at(asked, cut.map(|it| &**it)).await
     }
 }
 
 impl Client {
     /// The same at the newest version, which no view has to keep meanwhile.
-    pub async fn records(&self, selection: &Selection) -> Result<Fetched, SqlError> {
+    pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
         self.fresh_state().await?;
         (self.until_rows_match_catalog(&|_| crate::Pinned::Everything)).await?;
         let cut = self.0.control.state().cuts.back().cloned();
-        self.records_at(selection, cut.as_deref()).await
+        self.records_at(asked, cut.as_deref()).await
     }
 
     async fn records_at(
         &self,
-        selection: &Selection,
+        asked: crate::Read<'_>,
         cut: Option<&Cut>,
     ) -> Result<Fetched, SqlError> {
         let unknown = || SqlError::internal("there is no stream or no version to read");
-        let (search, cut) = RecordSearch::of(selection).zip(cut).ok_or_else(unknown)?;
+        let selection = asked.rows();
+        let (mut search, cut) = RecordSearch::of(selection).zip(cut).ok_or_else(unknown)?;
+        let aggregation = match asked {
+            crate::Read::Aggregate(aggregation) => Some(aggregation),
+            _ => None,
+        };
+        search.outputs.retain(|_| aggregation.is_none());
+        let grouping = aggregation.map(RecordGrouping::of);
+        let mut buckets = grouping.as_ref().map(RecordBuckets::new);
         let mut read = Read {
             client: self,
             view: &selection.view,
             search: search.clone(),
+            grouping,
             memory: ReadMemory::new(&self.0.pools.reads),
             held: Mutex::default(),
         };
@@ -111,8 +131,15 @@ impl Client {
         while !rests.is_empty() && !search.is_met_by(rows.len()) {
             let searches = rests.drain(..).map(|it| read.search_last_stretch(it));
             for (found, rest) in try_join_all(searches).await? {
-                rows.extend(found);
+                rows.extend(found.rows);
                 rests.extend(rest);
+                if let Some((all, more)) = buckets.as_mut().zip(found.buckets) {
+                    all.merge(&more.into_page())?;
+                }
+            }
+            if let Some(buckets) = &buckets {
+                read.held = Mutex::new((0, 2 * buckets.bytes()));
+                read.memory.set(2 * buckets.bytes())?;
             }
             if search.most.is_some_and(|most| rows.len() >= most) {
                 search.keep_first(&mut rows);
@@ -123,6 +150,9 @@ impl Client {
         search.keep_first(&mut rows);
         rows.drain(..selection.offset.min(rows.len()));
         (rows.iter_mut()).for_each(|row| drop(row.drain(..search.order.len().min(row.len()))));
+        if let Some((buckets, aggregation)) = buckets.zip(aggregation) {
+            rows = buckets.into_rows(aggregation.top.as_ref())?;
+        }
         read.memory.finish()?;
         Ok(Fetched {
             rows,
@@ -170,24 +200,24 @@ impl Read<'_> {
     }
 
     /// Its rows, and what is left of the partition. A scan that fails is begun again.
-    async fn search_last_stretch(&self, rest: Rest) -> Result<(Vec<Row>, Option<Rest>), SqlError> {
+    async fn search_last_stretch(&self, rest: Rest) -> Result<(Found, Option<Rest>), SqlError> {
         let (mut failing_since, mut backoff) = (None, Backoff::default());
         loop {
-            let (state, mut rows) = (self.client.0.control.state(), Vec::new());
+            let (state, mut found) = (self.client.0.control.state(), Found::default());
             halted(&state)?;
             if state.catalog.streams().all(|it| it.id != self.view.id) {
                 let why = format!("stream \"{}\" has been dropped", self.view.name);
                 return Err(SqlError::new("42P01", why));
             }
             let stretch = self.last_stretch(&state, rest)?;
-            match self.scan(rest.partition, stretch, &mut rows).await {
+            match self.scan(rest.partition, stretch, &mut found).await {
                 Ok((prefix, earlier)) => {
                     let rest = Rest {
                         prefix,
                         records: Some(earlier),
                         ..rest
                     };
-                    return Ok((rows, (earlier > 0).then_some(rest)));
+                    return Ok((found, (earlier > 0).then_some(rest)));
                 }
                 Err(ReadError::Sql(error)) => return Err(error),
                 Err(ReadError::Unavailable(why)) => {
@@ -197,19 +227,19 @@ impl Read<'_> {
                         return Err(unavailable(why));
                     }
                     let mut held = lock(&self.held);
-                    *held = (held.0 - rows.len(), held.1 - bytes_of(&rows));
+                    *held = (held.0 - found.rows.len(), held.1 - found.bytes);
                 }
             }
             backoff.pause().await;
         }
     }
 
-    /// Adds a stretch's rows to `rows`, and returns what its last page says of the input before it.
+    /// Adds what a stretch has to `all`, and returns what its last page says of the input before it.
     async fn scan(
         &self,
         partition: u32,
         stretch: Stretch,
-        rows: &mut Vec<Row>,
+        all: &mut Found,
     ) -> Result<(Position, u64), ReadError> {
         let (errand, search) = (
             Errand::new(self.client, partition as usize)?,
@@ -218,6 +248,7 @@ impl Read<'_> {
         let (mut scan, mut page) = (
             Some(Box::new(Scan {
                 search,
+                grouping: self.grouping.clone(),
                 partition,
                 stretch,
             })),
@@ -236,9 +267,18 @@ impl Read<'_> {
                 Reply::Records(found) => found?,
                 other => return Err(Unavailable(other.into_error()).into()),
             };
+            let mut bytes = bytes_of(&found.rows);
+            if let Some(grouping) = &self.grouping {
+                let buckets = all
+                    .buckets
+                    .get_or_insert_with(|| RecordBuckets::new(grouping));
+                (found.buckets.iter()).try_for_each(|page| buckets.merge(page))?;
+                bytes = buckets.bytes() - all.bytes;
+            }
             let mut held = lock(&self.held);
-            *held = (held.0 + found.rows.len(), held.1 + bytes_of(&found.rows));
-            rows.extend(found.rows);
+            *held = (held.0 + found.rows.len(), held.1 + bytes);
+            all.rows.extend(found.rows);
+            all.bytes += bytes;
             self.memory.set(held.1)?;
             if held.0 > MAX_ROWS {
                 let why = format!(

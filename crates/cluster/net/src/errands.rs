@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 use skewproof_control::{Blob, Position, Version, ViewId};
 use skewproof_query::{RecordSearch, Row};
+use skewproof_serve::{BucketPage, RecordGrouping};
 
 /// What a gateway asks of a router that works out lost versions for its sinks.
 #[derive(Serialize, Deserialize)]
@@ -27,6 +28,8 @@ pub enum Retrace {
 pub struct Scan {
     /// What is wanted.
     pub search: RecordSearch,
+    /// If there is one, the records are added to buckets, and give no rows.
+    pub grouping: Option<RecordGrouping>,
     /// The input partition that is searched.
     pub partition: u32,
     /// Which part of it.
@@ -49,6 +52,8 @@ pub enum Stretch {
 pub struct ScanPage {
     /// There may be none.
     pub rows: Vec<Row>,
+    /// Each record of a scan with a grouping is in the buckets of one page.
+    pub buckets: Vec<BucketPage>,
     /// On the last page, the prefix before what was searched, and how many records of the stream it has. That
     /// is 0 if none of those is wanted.
     pub earlier: Option<(Position, u64)>,

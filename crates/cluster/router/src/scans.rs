@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use arrow::array::{AsArray, RecordBatch};
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::filter_record_batch;
 use futures::future::{FutureExt, LocalBoxFuture};
 use skewproof_control::{Blob, Position};
@@ -18,7 +18,7 @@ use skewproof_follower::{Archive, ArchivedEntries, PartitionState};
 use skewproof_input::Fresh;
 use skewproof_net::{Caller, Reply, Scan, ScanPage, Stretch};
 use skewproof_query::{Expr, RecordSearch, Row, SqlError, Value};
-use skewproof_serve::values_bytes;
+use skewproof_serve::{BucketPage, RecordBuckets, RecordGrouping, values_bytes};
 use tokio::sync::{Notify, mpsc};
 use tokio::time::sleep;
 
@@ -29,6 +29,8 @@ use crate::tape::Tape;
 /// A page is sent once it has this much, or has taken this long.
 const PAGE_BYTES: usize = 256 << 10;
 const PAGE_TIME: Duration = Duration::from_millis(250);
+/// Records are combined only within a page, so one of buckets is larger.
+const BUCKET_BYTES: usize = 12 << 20;
 const ROWS_IN_A_STEP: usize = 2048;
 /// A scan that is to find no more rows than this keeps the best so far, and looks only for better ones.
 const MAX_RANKED_ROWS: usize = 2048;
@@ -43,6 +45,10 @@ struct Scanner {
     best: RefCell<Vec<Row>>,
     /// The rows that have yet to be sent, and their size.
     page: RefCell<(Vec<Row>, usize)>,
+    grouping: Option<RecordGrouping>,
+    /// The buckets that are being filled, and the full ones that have yet to be sent.
+    filling: RefCell<Option<RecordBuckets>>,
+    full: RefCell<Vec<BucketPage>>,
     is_due: Notify,
 }
 
@@ -59,6 +65,9 @@ pub fn serve(
         means,
         best: RefCell::default(),
         page: RefCell::default(),
+        grouping: scan.grouping,
+        filling: RefCell::default(),
+        full: RefCell::default(),
         is_due: Notify::new(),
     };
     async move {
@@ -77,8 +86,16 @@ pub fn serve(
                 end = &mut scanning => Some(end),
             };
             let (rows, has_ended) = (scanner.page.take().0, end.is_some());
+            let mut buckets = scanner.full.take();
+            if has_ended {
+                buckets.extend(scanner.filling.take().map(RecordBuckets::into_page));
+            }
             let reply = match end.transpose().map_err(anyhow::Error::downcast::<SqlError>) {
-                Ok(earlier) => Reply::Records(Ok(ScanPage { rows, earlier })),
+                Ok(earlier) => Reply::Records(Ok(ScanPage {
+                    rows,
+                    buckets,
+                    earlier,
+                })),
                 Err(Ok(error)) => Reply::Records(Err(error)),
                 Err(Err(fault)) => Reply::Refused(format!("{fault:#}")),
             };
@@ -183,7 +200,8 @@ impl Scanner {
         {
             return Ok(());
         }
-        let columns = self.search.columns().chain(filter).flat_map(Expr::columns);
+        let grouped = self.grouping.iter().flat_map(RecordGrouping::expressions);
+        let columns = (self.search.columns().chain(filter).chain(grouped)).flat_map(Expr::columns);
         let slots = Vec::from_iter(columns.map(|it| stream.slot(it)));
         for part in entry.into_parts()? {
             let mut batches = Vec::new();
@@ -197,14 +215,47 @@ impl Scanner {
                 for start in (0..count).step_by(ROWS_IN_A_STEP) {
                     let records = batch.slice(start, ROWS_IN_A_STEP.min(count - start));
                     let search = self.narrowed.borrow().clone();
-                    let finding = self
-                        .means
-                        .in_slices(MAX_STEP_BYTES, move || find(&search, records));
-                    let too_large =
-                        || SqlError::new("53200", "out of memory for a stream's records");
-                    self.add(finding.await.ok_or_else(too_large)??).await;
+                    match &self.grouping {
+                        Some(grouping) => self.aggregate(grouping, search, records).await?,
+                        None => {
+                            self.add(self.step(move || find(&search, records)).await?)
+                                .await
+                        }
+                    }
                 }
             }
+        }
+        Ok(())
+    }
+
+    async fn step<T: 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T, SqlError> + 'static,
+    ) -> Result<T, SqlError> {
+        let outcome = self.means.in_slices(MAX_STEP_BYTES, work).await;
+        outcome.ok_or_else(|| SqlError::new("53200", "out of memory for a stream's records"))?
+    }
+
+    async fn aggregate(
+        &self,
+        grouping: &RecordGrouping,
+        search: Rc<RecordSearch>,
+        records: RecordBatch,
+    ) -> Result<(), SqlError> {
+        let mut buckets = (self.filling.take()).unwrap_or_else(|| RecordBuckets::new(grouping));
+        let adding = move || {
+            if let Some(records) = passing(&search, records)? {
+                buckets.add(&records)?;
+            }
+            Ok(buckets)
+        };
+        let buckets = self.step(adding).await?;
+        if buckets.bytes() < BUCKET_BYTES {
+            self.filling.replace(Some(buckets));
+        } else {
+            self.full.borrow_mut().push(buckets.into_page());
+            self.is_due.notify_one();
+            tokio::task::yield_now().await;
         }
         Ok(())
     }
@@ -238,19 +289,27 @@ impl Scanner {
     }
 }
 
-/// The rows of the records that pass the filter.
-fn find(search: &RecordSearch, mut records: RecordBatch) -> Result<Vec<Row>, SqlError> {
-    let evaluate = |expr: &Expr, records: &RecordBatch| {
-        let evaluated = expr.eval_batch(records);
-        (evaluated.failures.into_iter().next()).map_or(Ok(evaluated.values), |(_, why)| Err(why))
+fn evaluate(expr: &Expr, records: &RecordBatch) -> Result<ArrayRef, SqlError> {
+    let evaluated = expr.eval_batch(records);
+    (evaluated.failures.into_iter().next()).map_or(Ok(evaluated.values), |(_, why)| Err(why))
+}
+
+/// The records that pass the filter, if any does.
+fn passing(search: &RecordSearch, records: RecordBatch) -> Result<Option<RecordBatch>, SqlError> {
+    let Some(filter) = &search.filter else {
+        return Ok(Some(records));
     };
-    if let Some(filter) = &search.filter {
-        let passes = evaluate(filter, &records)?;
-        let Some(passes) = passes.as_boolean_opt().filter(|it| it.true_count() > 0) else {
-            return Ok(Vec::new());
-        };
-        records = filter_record_batch(&records, passes).map_err(SqlError::internal)?;
-    }
+    let passes = evaluate(filter, &records)?;
+    let passes = passes.as_boolean_opt().filter(|it| it.true_count() > 0);
+    let records = passes.map(|it| filter_record_batch(&records, it));
+    records.transpose().map_err(SqlError::internal)
+}
+
+/// The rows of those records.
+fn find(search: &RecordSearch, records: RecordBatch) -> Result<Vec<Row>, SqlError> {
+    let Some(records) = passing(search, records)? else {
+        return Ok(Vec::new());
+    };
     let columns =
         Result::<Vec<_>, _>::from_iter(search.columns().map(|it| evaluate(it, &records)))?;
     let row = |at| {

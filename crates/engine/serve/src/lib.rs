@@ -42,6 +42,7 @@ pub mod ranking;
 pub use cell::{Answering, PageLimits, Responder};
 pub use gateway::*;
 pub use protocol::error_rows::{Errors, Unit};
+pub use protocol::record_buckets::{BucketPage, RecordBuckets, RecordGrouping};
 pub use protocol::row_page::RowPage;
 pub use protocol::{Request, Response, values_bytes};
 

@@ -404,10 +404,9 @@ impl Reading {
                 continue;
             }
             let rows = match &source {
-                Source::View(selection) if selection.view.records().is_some() => {
-                    let reading = self
-                        .clone()
-                        .records(selection.clone(), context.settings.reads_records);
+                _ if read_of(&source).is_ok_and(|it| it.rows().view.records().is_some()) => {
+                    let is_allowed = context.settings.reads_records;
+                    let reading = self.clone().records(source.clone(), is_allowed);
                     let fetched = engine.apart(reading).await?;
                     memory.push(fetched.memory);
                     fetched.rows
@@ -482,14 +481,7 @@ impl Reading {
             _ => false,
         };
         let reading = self.clone();
-        let rows = async move {
-            let read = match &source {
-                Source::View(selection) => Read::Rows(selection),
-                Source::Aggregation(aggregation) => Read::Aggregate(aggregation),
-                Source::Table(_) => return Err(SqlError::internal("a table has no workers")),
-            };
-            reading.poll(read, &asker).await
-        };
+        let rows = async move { reading.poll(read_of(&source)?, &asker).await };
         // Merging many rows takes seconds of CPU, which subscriptions must not wait behind.
         if is_small {
             rows.await
@@ -499,19 +491,15 @@ impl Reading {
     }
 
     /// Has the routers answer for a stream, if the user `is_allowed` to see its records.
-    async fn records(
-        self,
-        selection: Box<skewproof_query::Selection>,
-        is_allowed: bool,
-    ) -> Result<Fetched, SqlError> {
+    async fn records(self, source: Source, is_allowed: bool) -> Result<Fetched, SqlError> {
         if !is_allowed {
             let why = "permission denied: reading a stream takes the right to create views";
             Err(SqlError::new("42501", why))
         } else if self.is_fixed() {
-            self.note_read(&selection.view);
-            self.snapshot().await?.records(&selection).await
+            self.note_read(&read_of(&source)?.rows().view);
+            self.snapshot().await?.records(read_of(&source)?).await
         } else {
-            self.client.records(&selection).await
+            self.client.records(read_of(&source)?).await
         }
     }
 
@@ -526,6 +514,14 @@ impl Reading {
     /// Whether a read must keep to this version. If not, it may retry at a newer one after a fault.
     fn is_fixed(&self) -> bool {
         self.held || self.snapshot.initialized()
+    }
+}
+
+fn read_of(source: &Source) -> Result<Read<'_>, SqlError> {
+    match source {
+        Source::View(selection) => Ok(Read::Rows(selection)),
+        Source::Aggregation(aggregation) => Ok(Read::Aggregate(aggregation)),
+        Source::Table(_) => Err(SqlError::internal("a table has no workers")),
     }
 }
 

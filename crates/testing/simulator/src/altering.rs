@@ -90,7 +90,10 @@ async fn keep_reading(
         let mut all =
             Selection::all(View::of_records(client.catalog().stream(STREAMS[stream])?).into());
         all.outputs.truncate(3);
-        let fetched = client.records(&all).await.ok()?;
+        let fetched = client
+            .records(skewproof_gateway::Read::Rows(&all))
+            .await
+            .ok()?;
         Some((fetched.version, fetched.rows))
     };
     while Instant::now() < end {

@@ -14,7 +14,7 @@ use skewproof_query::{Row, SqlError, Value};
 use crate::cell::PageLimits;
 use crate::cell::local::Local;
 use crate::protocol::aggregate::{
-    AggregatePage, AggregatePass, Bucketing, Buckets, CallState, Leaders,
+    AggregatePage, AggregatePass, Bucketing, Buckets, CallState, Leaders, finish,
 };
 use crate::protocol::group_table::GroupList;
 use crate::protocol::key_hash::hash_columns;
@@ -107,7 +107,7 @@ impl Aggregator {
                 self.page.error = self.add(local, entry).err();
             }
         });
-        let items = self.buckets.items - self.confined_items
+        let items = self.buckets.table.items - self.confined_items
             + self.page.parts.len()
             + self.page.rows.items();
         let is_full = items >= self.max_items || self.confined_items >= MAX_CONFINED_ITEMS;
@@ -117,10 +117,10 @@ impl Aggregator {
         let buckets = std::mem::replace(&mut self.buckets, Buckets::new(self.bucketing.clone()));
         let may_drop = self.below == 0 && self.confined_items > 0 && self.page.error.is_none();
         if let Some(top) = self.bucketing.top.as_ref().filter(|_| may_drop) {
-            self.ranking = Some((buckets.into_list(), 0, Leaders::new(top.clone())));
+            self.ranking = Some((buckets.table.into_list(), 0, Leaders::new(top.clone())));
             return None;
         }
-        self.page.buckets = buckets.into_list();
+        self.page.buckets = buckets.table.into_list();
         self.page.rest = Some(self.below).filter(|below| *below > 0);
         Some(std::mem::take(&mut self.page))
     }
@@ -173,10 +173,10 @@ impl Aggregator {
         if self.bucketing.lists_rows {
             return (self.page.rows).add(local.view, &self.bucketing.search, &self.key, &group());
         }
-        let before = self.buckets.items;
+        let before = self.buckets.table.items;
         let new = self.buckets.add_group(local.view, &self.key, group)?;
         if new.is_some_and(|key| is_confined(self.bucket_spans.as_ref(), local, key)) {
-            self.confined_items += self.buckets.items - before;
+            self.confined_items += self.buckets.table.items - before;
         }
         Ok(())
     }
@@ -189,7 +189,7 @@ impl Aggregator {
         for position in first..*ranked {
             let (key, states) = buckets.get(position);
             let is_ranked = is_confined(self.bucket_spans.as_ref(), local, key)
-                && (self.bucketing.finish(key, states))
+                && (finish(&self.bucketing.calls, key, states))
                     .is_ok_and(|row| leaders.offer(row, position).is_ok());
             if !is_ranked {
                 self.page.buckets.push(key, states.iter().cloned());

@@ -13,13 +13,10 @@ use skewproof_query::{
 use crate::gateway::compile::{compile, needs_only_keys, unfold};
 use crate::gateway::errors::expressions_can_fail;
 use crate::gateway::passes::Passes;
-use crate::protocol::aggregate::{AggregatePage, Bucketing, Buckets, Leaders};
+use crate::protocol::aggregate::{AggregatePage, Bucketing, Buckets, ITEM_BYTES, rows_of};
 use crate::protocol::group_table::GroupTable;
 use crate::protocol::search::Search;
-use crate::{Cells, Memory, ReadError, groups_can_fail, records_can_fail};
-
-/// The memory that an item of a bucket takes, with its share of the tables' spare room.
-const BYTES_PER_ITEM: usize = 80;
+use crate::{Cells, Memory, ReadError, RecordGrouping, groups_can_fail, records_can_fail};
 
 /// A row for each bucket, with its keys and then the value of each call, in no particular order.
 /// If the aggregation has a `top`, buckets that are not among the first may be missing.
@@ -38,10 +35,10 @@ pub async fn aggregate(
     let mut passes = Passes::new(cells, &aggregation.rows, bucketing.clone());
     while let Some(pages) = passes.next().await? {
         for page in pages {
-            if !buckets.merge(&page.buckets) {
+            if !buckets.table.merge(&page.buckets) {
                 return Err(SqlError::internal("a cell sent buckets of another kind").into());
             }
-            memory.set(buckets.items * BYTES_PER_ITEM)?;
+            memory.set(buckets.table.items * ITEM_BYTES)?;
         }
     }
     while passes.begin_parts() {
@@ -49,26 +46,17 @@ pub async fn aggregate(
         while let Some(pages) = passes.next().await? {
             for page in pages {
                 groups.add(page, &mut buckets)?;
-                memory.set((buckets.items + groups.items()) * BYTES_PER_ITEM)?;
+                memory.set((buckets.table.items + groups.items()) * ITEM_BYTES)?;
             }
         }
         groups.finish(&mut buckets)?;
     }
-    memory.set(2 * buckets.items * BYTES_PER_ITEM)?;
-    Ok(rows_of(&bucketing, buckets)?)
-}
-
-fn rows_of(bucketing: &Bucketing, buckets: Buckets) -> Result<Vec<Row>, SqlError> {
-    let buckets = buckets.into_list();
-    let rows = (buckets.iter()).map(|(key, states)| bucketing.finish(key, states));
-    let Some(top) = &bucketing.top else {
-        return rows.collect();
-    };
-    let mut leaders = Leaders::new(top.clone());
-    for row in rows {
-        leaders.offer(row?, 0)?;
-    }
-    Ok(leaders.take().map(|(row, _)| row).collect())
+    memory.set(2 * buckets.table.items * ITEM_BYTES)?;
+    Ok(rows_of(
+        &bucketing.calls,
+        bucketing.top.as_ref(),
+        buckets.table,
+    )?)
 }
 
 /// The spanning groups of one pass.
@@ -134,13 +122,7 @@ fn bucketing(aggregation: &Aggregation, on_error: OnError) -> Bucketing {
         outputs: None,
         ..compile(rows).0
     };
-    let over_view = |expr: &Expr| expr.substitute(&mut |column, _| rows.outputs[column].clone());
-    let keys = Vec::from_iter(aggregation.keys.iter().map(over_view));
-    let calls = Vec::from_iter(aggregation.calls.iter().map(|call| GroupedCall {
-        argument: over_view(&call.argument),
-        filter: call.filter.as_ref().map(over_view),
-        ..call.clone()
-    }));
+    let RecordGrouping { keys, calls } = RecordGrouping::of(aggregation);
     let of_calls = (calls.iter()).flat_map(|it| std::iter::once(&it.argument).chain(&it.filter));
     let read = || (search.filter.iter().chain(&keys)).chain(of_calls.clone());
     let order = aggregation.top.iter().flat_map(|(order, _)| order);

@@ -11,7 +11,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use skewproof_aggregate::{Failure, Group, GroupRow, State};
+use skewproof_aggregate::{Count, Failure, Group, GroupRow, State};
 use skewproof_query::{Expr, GroupedCall, Metered, Row, SortKey, SqlError, Value, View};
 
 use super::group_table::{GroupList, GroupTable};
@@ -20,6 +20,8 @@ use super::row_page::RowPage;
 use super::row_reader::RowReader;
 use super::search::Search;
 
+/// The memory that an item of a bucket takes, with its share of the tables' spare room.
+pub(crate) const ITEM_BYTES: usize = 80;
 /// A text this long costs about as much memory as one more state.
 const BYTES_PER_ITEM: usize = 64;
 
@@ -78,31 +80,110 @@ impl Bucketing {
         };
         self.search.suits(view) && self.key_columns.iter().flatten().all(is_key_column)
     }
-
-    /// A complete bucket's keys, followed by the value of each call.
-    pub fn finish(&self, key: &[Value], states: &[CallState]) -> Result<Row, SqlError> {
-        let mut row = Row::with_capacity(key.len() + states.len());
-        row.extend_from_slice(key);
-        for (call, state) in self.calls.iter().zip(states) {
-            row.push(match state {
-                CallState::All(state) => state.value(&call.aggregate)?,
-                CallState::Distinct(values) => {
-                    let mut state = State::empty(&call.aggregate);
-                    values.iter().for_each(|value| state.add(value, 1));
-                    state.value(&call.aggregate)?
-                }
-            });
-        }
-        Ok(row)
-    }
 }
 
-/// Buckets, and about how much memory they take.
-pub(crate) struct Buckets {
-    bucketing: Arc<Bucketing>,
+/// A complete bucket's keys, followed by the value of each call.
+pub(crate) fn finish(
+    calls: &[GroupedCall],
+    key: &[Value],
+    states: &[CallState],
+) -> Result<Row, SqlError> {
+    let mut row = Row::with_capacity(key.len() + states.len());
+    row.extend_from_slice(key);
+    for (call, state) in calls.iter().zip(states) {
+        row.push(match state {
+            CallState::All(state) => state.value(&call.aggregate)?,
+            CallState::Distinct(values) => {
+                let mut state = State::empty(&call.aggregate);
+                values.iter().for_each(|value| state.add(value, 1));
+                state.value(&call.aggregate)?
+            }
+        });
+    }
+    Ok(row)
+}
+
+/// Buckets, whatever their rows come from.
+pub(crate) struct BucketTable {
+    /// The numbers of keys and of calls.
+    widths: (usize, usize),
     table: GroupTable<CallState>,
     /// One for each value or state that is held, and more for long texts.
     pub items: usize,
+}
+
+impl BucketTable {
+    pub fn new(keys: usize, calls: &[GroupedCall]) -> Self {
+        let empty = calls.iter().map(|call| match call.distinct {
+            true => CallState::Distinct(BTreeSet::new()),
+            false => CallState::All(State::empty(&call.aggregate)),
+        });
+        Self {
+            widths: (keys, calls.len()),
+            table: GroupTable::new(keys, empty.collect()),
+            items: 0,
+        }
+    }
+
+    /// The position of the bucket with this key, and whether it is new.
+    #[inline]
+    pub fn position(&mut self, key: &[Value]) -> (usize, bool) {
+        let (position, is_new) = self.table.position(key);
+        if is_new {
+            self.items += items_in(key) + self.widths.1;
+        }
+        (position, is_new)
+    }
+
+    #[inline]
+    pub fn state(&mut self, position: usize, call: usize) -> &mut CallState {
+        &mut self.table.states_at(position)[call]
+    }
+
+    /// Gives one call of one bucket some copies of a value.
+    #[inline]
+    pub fn add(&mut self, position: usize, call: usize, value: &Value, copies: Count) {
+        self.items += match self.state(position, call) {
+            CallState::All(state) => growth(state, |it| it.add(value, copies)),
+            CallState::Distinct(values) => insert(values, value),
+        };
+    }
+
+    /// Takes in another's buckets. Returns whether they were of the right kind.
+    pub fn merge(&mut self, other: &GroupList<CallState>) -> bool {
+        if !other.has_widths(self.widths.0, self.widths.1) {
+            return false;
+        }
+        for (key, more) in other.iter() {
+            let (position, _) = self.position(key);
+            for pair in self.table.states_at(position).iter_mut().zip(more) {
+                match pair {
+                    (CallState::All(state), CallState::All(more)) => {
+                        self.items += growth(state, |it| it.merge(more))
+                    }
+                    (CallState::Distinct(values), CallState::Distinct(more)) => {
+                        self.items += more.iter().map(|it| insert(values, it)).sum::<usize>();
+                    }
+                    _ => return false,
+                }
+            }
+        }
+        true
+    }
+
+    /// Every bucket. An aggregate without keys has one even if it has been given no row.
+    pub fn into_list(mut self) -> GroupList<CallState> {
+        if self.widths.0 == 0 {
+            self.table.entry(&[]);
+        }
+        self.table.into_list()
+    }
+}
+
+/// The buckets of a view's rows.
+pub(crate) struct Buckets {
+    bucketing: Arc<Bucketing>,
+    pub table: BucketTable,
     // These only save allocations.
     key: Row,
     row: GroupRow,
@@ -110,14 +191,9 @@ pub(crate) struct Buckets {
 
 impl Buckets {
     pub fn new(bucketing: Arc<Bucketing>) -> Self {
-        let empty = bucketing.calls.iter().map(|call| match call.distinct {
-            true => CallState::Distinct(BTreeSet::new()),
-            false => CallState::All(State::empty(&call.aggregate)),
-        });
         Self {
-            table: GroupTable::new(bucketing.keys.len(), empty.collect()),
+            table: BucketTable::new(bucketing.keys.len(), &bucketing.calls),
             bucketing,
-            items: 0,
             key: Row::new(),
             row: GroupRow::default(),
         }
@@ -157,59 +233,17 @@ impl Buckets {
         for key in &bucketing.keys {
             self.key.push(row.value(key)?.unwrap_or_default());
         }
-        let (states, is_new) = self.table.entry(&self.key);
-        if is_new {
-            self.items += items_in(&self.key) + states.len();
-        }
-        for (call, state) in bucketing.calls.iter().zip(states) {
-            if !row.passes(call.filter.as_slice())? {
-                continue;
-            }
-            let value = row.value(&call.argument)?.unwrap_or_default();
-            match state {
-                CallState::All(state) => {
-                    self.items += growth(state, |it| it.add(&value, self.row.copies));
-                }
-                CallState::Distinct(values) => self.items += insert(values, &value),
+        let (position, is_new) = self.table.position(&self.key);
+        for (index, call) in bucketing.calls.iter().enumerate() {
+            if row.passes(call.filter.as_slice())? {
+                let value = row.value(&call.argument)?.unwrap_or_default();
+                self.table.add(position, index, &value, self.row.copies);
             }
         }
         match row.overflow() {
             Some(error) => Err(Failure::of_group(view, group_key, error).explain(view)),
             None => Ok(is_new),
         }
-    }
-
-    /// Takes in another's buckets. Returns whether they were of the right kind.
-    pub fn merge(&mut self, other: &GroupList<CallState>) -> bool {
-        if !other.has_widths(self.bucketing.keys.len(), self.bucketing.calls.len()) {
-            return false;
-        }
-        for (key, more) in other.iter() {
-            let (states, is_new) = self.table.entry(key);
-            if is_new {
-                self.items += items_in(key) + states.len();
-            }
-            for pair in states.iter_mut().zip(more) {
-                match pair {
-                    (CallState::All(state), CallState::All(more)) => {
-                        self.items += growth(state, |it| it.merge(more))
-                    }
-                    (CallState::Distinct(values), CallState::Distinct(more)) => {
-                        self.items += more.iter().map(|it| insert(values, it)).sum::<usize>();
-                    }
-                    _ => return false,
-                }
-            }
-        }
-        true
-    }
-
-    /// Every bucket. An aggregate without keys has one even if it has been given no row.
-    pub fn into_list(mut self) -> GroupList<CallState> {
-        if self.bucketing.keys.is_empty() {
-            self.table.entry(&[]);
-        }
-        self.table.into_list()
     }
 }
 
@@ -238,6 +272,24 @@ fn items_in<'a>(values: impl IntoIterator<Item = &'a Value>) -> usize {
         _ => 1,
     };
     values.into_iter().map(of).sum()
+}
+
+/// The row of each bucket. With a `top`, those that are not among the first may be missing.
+pub(crate) fn rows_of(
+    calls: &[GroupedCall],
+    top: Option<&(Vec<SortKey>, usize)>,
+    buckets: BucketTable,
+) -> Result<Vec<Row>, SqlError> {
+    let buckets = buckets.into_list();
+    let rows = (buckets.iter()).map(|(key, states)| finish(calls, key, states));
+    let Some(top) = top else {
+        return rows.collect();
+    };
+    let mut leaders = Leaders::new(top.clone());
+    for row in rows {
+        leaders.offer(row?, 0)?;
+    }
+    Ok(leaders.take().map(|(row, _)| row).collect())
 }
 
 /// Finds the first few of some complete buckets. Ties are broken by their keys, as they will be when

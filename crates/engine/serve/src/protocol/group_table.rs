@@ -84,6 +84,19 @@ impl<S: Clone> GroupTable<S> {
     /// Equal keys may print differently, as 1.0 and 1.00 do. The one that prints first is kept, so
     /// that the order of rows does not matter.
     pub fn entry(&mut self, key: &[Value]) -> (&mut [S], bool) {
+        let (at, is_new) = self.position(key);
+        (self.states_at(at), is_new)
+    }
+
+    #[inline]
+    pub fn states_at(&mut self, position: usize) -> &mut [S] {
+        let states = self.empty.len();
+        &mut self.list.states[position * states..][..states]
+    }
+
+    /// Like [`Self::entry`], but gives the group's position.
+    #[inline]
+    pub fn position(&mut self, key: &[Value]) -> (usize, bool) {
         debug_assert_eq!(key.len(), self.key_width);
         let (hash, width) = (self.mixer.hash_one(key) as u32, self.key_width);
         let (list, spread) = (&mut self.list, |hash: u32| u64::from(hash) * 0x1_0000_0001);
@@ -103,8 +116,7 @@ impl<S: Clone> GroupTable<S> {
                 held.clone_from(value);
             }
         }
-        let states = self.empty.len();
-        (&mut list.states[at * states..][..states], is_new)
+        (at, is_new)
     }
 
     pub fn into_list(self) -> GroupList<S> {

@@ -28,6 +28,7 @@ pub(crate) mod key_hash;
 pub(crate) mod key_set;
 pub(crate) mod packed_rows;
 pub(crate) mod parts;
+pub(crate) mod record_buckets;
 pub(crate) mod row_page;
 mod row_reader;
 pub(crate) mod search;

@@ -194,7 +194,7 @@ impl Query {
             Plan::Scan {
                 source: Source::View(rows),
                 ..
-            } => rows.view.records().is_some() || environment.has_uncommitted_rows(&rows.view),
+            } => environment.has_uncommitted_rows(&rows.view),
             _ => false,
         };
         if !self.nodes().any(is_incomplete) {
