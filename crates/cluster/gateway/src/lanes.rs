@@ -6,12 +6,15 @@
 //!
 //! Each [`Class`] of subscriber has such a set of lanes and tasks. There may be a hundred thousand kept
 //! reads or paced subscriptions, each cheap by itself, and no prompt one should wait for them.
+//! One thread cannot open so many in time, so a view's crowd of paced ones is [divided](Crowds) among several sets.
 
 use std::collections::HashMap;
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use skewproof_control::ViewId;
-use skewproof_query::Selection;
+use skewproof_query::{Comparison, Expr, Operator, Selection};
 use skewproof_serve::{Class, Lane, Leaver, Pace, Presence};
 
 use crate::Thread;
@@ -21,10 +24,13 @@ pub const SHARED: usize = 0;
 /// Each lane costs a call to every worker at each version, so further costly selections share these.
 const MAX_LANES_APART: usize = 8;
 const LANES_IN_A_SET: usize = 1 + MAX_LANES_APART;
-/// In the order of their sets.
+/// In the order of their sets, which repeats for a crowd's further ones.
 const CLASSES: [Class; 3] = [Class::Prompt, Class::Polled, Class::Paced];
 /// The least time from one round of a paced lane to the next.
 pub const PACED_ROUND_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Each set makes the workers pass over every change, so only a view that has had this many uses several.
+const SMALLEST_CROWD: usize = 4 << 10;
 
 /// Shared lanes are divided among this many tasks, so that a heavy view seldom delays another.
 const SHARED_TASKS: usize = 4;
@@ -43,13 +49,39 @@ pub fn class_at(pace: &Pace) -> Class {
     }
 }
 
-/// The lane in which a new subscriber starts.
-pub fn shared(class: Class) -> usize {
-    class as usize * LANES_IN_A_SET
+/// How many paced subscribers each view has had. Views may share a count, since no answer depends on it.
+#[derive(Default)]
+pub struct Crowds([AtomicUsize; 32]);
+
+impl Crowds {
+    /// The lane in which a new subscriber starts. Selections that differ only in bounds go together, so
+    /// equal ones still share a tracker, and alerts a host.
+    pub fn first_lane(&self, class: Class, selection: &Selection) -> usize {
+        let (count, mut set) = (
+            &self.0[selection.view.id as usize % self.0.len()],
+            class as usize,
+        );
+        if class == Class::Paced && count.fetch_add(1, Relaxed) >= SMALLEST_CROWD {
+            let mut hasher = DefaultHasher::new();
+            for condition in selection.filter.iter().flat_map(Expr::conjuncts) {
+                if !matches!(condition, Expr::Call(Operator::Compare(it), ..) if *it != Comparison::Equal)
+                {
+                    condition.hash(&mut hasher);
+                }
+            }
+            set += hasher.finish() as usize % SHARED_TASKS * CLASSES.len();
+        }
+        set * LANES_IN_A_SET
+    }
+}
+
+/// The shared lane of this lane's set.
+pub fn shared(lane: usize) -> usize {
+    lane - lane % LANES_IN_A_SET
 }
 
 pub fn class(lane: usize) -> Class {
-    CLASSES[lane / LANES_IN_A_SET]
+    CLASSES[lane / LANES_IN_A_SET % CLASSES.len()]
 }
 
 pub fn kind(lane: usize) -> Lane {
@@ -67,7 +99,7 @@ pub fn task(view: ViewId, is_critical: bool, lane: usize) -> usize {
     };
     first
         + match kind(lane) {
-            Lane::Shared => view as usize % SHARED_TASKS,
+            Lane::Shared => (view as usize + lane / LANES_IN_A_SET) % SHARED_TASKS,
             Lane::Apart => SHARED_TASKS + (view as usize % APART_TASKS + lane) % APART_TASKS,
         }
 }
@@ -109,5 +141,44 @@ impl Moved {
     /// Notes that a selection has come back.
     pub fn forget(&mut self, selection: &Selection) {
         self.0.remove(selection);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use skewproof_query::Catalog;
+    use skewproof_sql::{Define, Statement};
+
+    use super::*;
+
+    #[test]
+    fn only_a_crowd_is_divided_among_tasks_and_a_family_of_alerts_stays_together() {
+        let (mut catalog, crowds) = (Catalog::default(), Crowds::default());
+        let schema = "CREATE STREAM s (k INT, x INT);
+            CREATE MATERIALIZED VIEW v AS SELECT k, max(x) AS x FROM s GROUP BY k";
+        catalog.apply_all(schema).unwrap();
+        let lane = |key: usize, bound: usize| {
+            let sql = format!("SUBSCRIBE SELECT * FROM v WHERE k = {key} AND x > {bound}");
+            let Statement::Subscribe(query, _) = &skewproof_sql::parse(&sql).unwrap()[0] else {
+                panic!("{sql} is a subscription");
+            };
+            let selection = skewproof_sql::plan_selection(&catalog, query).unwrap();
+            crowds.first_lane(Class::Paced, &selection)
+        };
+        assert_eq!(
+            BTreeSet::from_iter((0..SMALLEST_CROWD).map(|key| lane(key, 0))).len(),
+            1
+        );
+        assert!((0..100).all(|key| lane(key, 1) == lane(key, 2)));
+        let lanes = BTreeSet::from_iter((0..100).map(|key| lane(key, 0)));
+        assert!(
+            lanes
+                .iter()
+                .all(|it| class(*it) == Class::Paced && shared(*it) == *it)
+        );
+        let tasks = BTreeSet::from_iter(lanes.iter().map(|it| task(1, false, *it)));
+        assert_eq!(tasks.len(), SHARED_TASKS);
     }
 }

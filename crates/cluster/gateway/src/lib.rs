@@ -125,6 +125,7 @@ struct Shared {
     delivered: Mutex<(Version, Instant)>,
     awaited_fall: falls::AwaitedFall,
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
+    crowds: lanes::Crowds,
     topic_check: OnceLock<TopicCheck>,
     find_owner: OnceLock<Box<skewproof_define::FindOwner>>,
 }
@@ -218,6 +219,7 @@ impl Client {
             delivered: Mutex::new((0, Instant::now())),
             awaited_fall: falls::AwaitedFall::default(),
             subscribers,
+            crowds: lanes::Crowds::default(),
             topic_check: OnceLock::new(),
             find_owner: OnceLock::new(),
             abandoned: transaction::Writes::default(),

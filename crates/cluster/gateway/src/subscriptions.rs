@@ -103,12 +103,8 @@ impl Client {
             (Ok(()), Some(asked)) => {
                 let provider = Provider::of(&state, asked.view.id);
                 let selection = Box::new(state.provided(asked));
-                self.send(Subscribe::ToView(
-                    provider,
-                    lanes::shared(subscriber.class),
-                    selection,
-                    subscriber,
-                ));
+                let lane = self.0.crowds.first_lane(subscriber.class, &selection);
+                self.send(Subscribe::ToView(provider, lane, selection, subscriber));
             }
         }
     }
@@ -380,7 +376,7 @@ impl Target {
             for leaver in standing.take_leavers(lanes::kind(*lane)) {
                 let to = match lanes::kind(*lane) {
                     Lane::Shared => moved.choose_lane(*lane, &leaver),
-                    Lane::Apart => lanes::shared(lanes::class(*lane)),
+                    Lane::Apart => lanes::shared(*lane),
                 };
                 tracing::info!(
                     "a subscription to {} moves from lane {lane} to lane {to}",

@@ -13,6 +13,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::io::{self, Write};
+use std::sync::LazyLock;
 use std::time::Duration;
 
 use axum::body::Body;
@@ -28,6 +29,8 @@ use skewproof_gateway::Client;
 use skewproof_postgres::Subscribing;
 use skewproof_query::{SqlError, Type, Value};
 use skewproof_serve::{Claim, Cursor, Subscription};
+use tokio::runtime::{Builder, Runtime};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::body::Bodies;
@@ -41,10 +44,20 @@ const CHUNK_BYTES: usize = 64 << 10;
 const MAX_QUERIES: usize = 10_000;
 /// A request that has compiled queries for this long lets other tasks run.
 const COMPILING_SLICE: Duration = Duration::from_micros(500);
+const COMPILING_THREADS: usize = 4;
+/// The compiler recurses as deeply as a statement may be nested.
+const COMPILING_STACK_BYTES: usize = 16 << 20;
 
-/// Lets one request begin to compile in each turn of the scheduler. So when thousands reconnect
-/// together, they queue here, and not in front of the gateway's other tasks.
-static TURNSTILE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+/// Requests are compiled on threads of their own. So when thousands reconnect together, they neither
+/// queue in front of producers' requests nor wait for those.
+static COMPILERS: LazyLock<io::Result<Runtime>> = LazyLock::new(|| {
+    Builder::new_multi_thread()
+        .worker_threads(COMPILING_THREADS)
+        .thread_name("subscribing")
+        .thread_stack_size(COMPILING_STACK_BYTES)
+        .enable_all()
+        .build()
+});
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -118,23 +131,15 @@ async fn respond(
     )?;
     // The PostgreSQL front end compiles the SQL, so that both protocols accept the same queries.
     let every = Duration::from_millis(every_ms.unwrap_or(0));
-    let (subscribing, mut feeds) = (
-        Subscribing::begin(client, user, every).await?,
-        VecDeque::new(),
+    let starting = start_all(client.clone(), user.to_owned(), queries, every, memory);
+    let (threads, mut task) = (
+        COMPILERS.as_ref().map_err(SqlError::internal)?,
+        JoinSet::new(),
     );
-    if queries.len() > 1 {
-        let _turn = TURNSTILE.lock().await;
-        tokio::task::yield_now().await;
-    }
-    let mut yielded_at = Instant::now();
-    for (index, sql) in queries {
-        let feed = Feed::start(&subscribing, index, &sql, &mut memory).await;
-        feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
-        if yielded_at.elapsed() >= COMPILING_SLICE {
-            tokio::task::yield_now().await;
-            yielded_at = Instant::now();
-        }
-    }
+    task.spawn_on(starting, threads.handle());
+    let started = task.join_next().await.and_then(Result::ok);
+    let (feeds, memory) =
+        started.ok_or_else(|| SqlError::internal("compiling a query failed"))??;
     let events = Events {
         feeds,
         memory,
@@ -149,6 +154,26 @@ async fn respond(
         (header::CACHE_CONTROL, "no-cache"),
     ];
     Ok((headers, Body::from_stream(chunks)).into_response())
+}
+
+async fn start_all(
+    client: Client,
+    user: String,
+    queries: Vec<(Option<usize>, String)>,
+    every: Duration,
+    mut memory: Claim,
+) -> Result<(VecDeque<Feed>, Claim), Rejection> {
+    let subscribing = Subscribing::begin(&client, &user, every).await?;
+    let (mut feeds, mut yielded_at) = (VecDeque::new(), Instant::now());
+    for (index, sql) in queries {
+        let feed = Feed::start(&subscribing, index, &sql, &mut memory).await;
+        feeds.push_back(feed.map_err(|rejection| rejection.in_query(index))?);
+        if yielded_at.elapsed() >= COMPILING_SLICE {
+            tokio::task::yield_now().await;
+            yielded_at = Instant::now();
+        }
+    }
+    Ok((feeds, memory))
 }
 
 /// The subscriptions of one response.
