@@ -51,7 +51,7 @@ fn assert_steps(aggregate: &str, first_work: i64, limit: i64, expected_steps: i6
 #[test]
 fn groups_with_many_parts_are_finished_a_few_at_a_time() {
     assert_steps(
-        "approx_percentile(x, 0.5)",
+        "percentile_disc(0.5) WITHIN GROUP (ORDER BY x)",
         PARTS + 1,
         3 * PARTS,
         GROUPS / 3,

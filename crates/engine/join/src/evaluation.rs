@@ -152,7 +152,13 @@ impl<'a> Evaluation<'a> {
                 Some(nulls) => kept.append(counts, |record| nulls.is_valid(record).into()),
             }
             if let Some(position) = layout.sums.iter().position(|summed| summed == aggregate) {
-                append_sums(values, kept, &mut columns.sums[position]);
+                let (sums, tally) = (&mut columns.sums[position], |at| {
+                    Value::from_array(values, at)
+                });
+                match layout.tallies.contains(aggregate) {
+                    true => kept.append(sums, |record| ExactSum::tally_of(&tally(record))),
+                    false => append_sums(values, kept, sums),
+                }
             }
         }
         let end = counts[0].len();

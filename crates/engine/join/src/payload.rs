@@ -57,6 +57,8 @@ pub(crate) struct PayloadLayout {
     /// How many of the first extremes are the columns of one record.
     pub latest: usize,
     pub sums: Vec<usize>,
+    /// Those of the sums that are tallies.
+    pub tallies: Vec<usize>,
 }
 
 /// What a loop over payloads must know of their layout.
@@ -155,7 +157,8 @@ impl PayloadLayout {
                 }
                 Function::Count => layout.counters.push(index),
                 Function::Percentile(_) | Function::OfValues(_) => {}
-                Function::Sum | Function::Avg => {
+                function @ (Function::Sum | Function::Avg | Function::Tally) => {
+                    (layout.tallies).extend((function == Function::Tally).then_some(index));
                     layout.counters.push(index);
                     layout.sums.push(index);
                 }
@@ -192,6 +195,7 @@ impl PayloadLayout {
             product.counters.extend(&operand.counters);
             product.extremes.extend(&operand.extremes);
             product.sums.extend(&operand.sums);
+            product.tallies.extend(&operand.tallies);
         }
         product
     }

@@ -5,11 +5,17 @@
 //! by some twenty decimal places. Rounding happens once, when the sum is read.
 //!
 //! Infinities and negative zeros are counted beside the finite terms, so every term can be subtracted again.
+//!
+//! A sum may instead be a [tally](crate::tally) of doubles. The two kinds are never added together.
+
+use std::borrow::Cow;
 
 use num_bigint::{BigInt, Sign};
 use num_traits::{Signed, ToPrimitive, Zero};
 use serde::{Deserialize, Serialize};
 use skewproof_query::Value;
+
+use crate::tally::{Tally, rank};
 
 /// The exponent of the smallest positive double.
 const MIN_EXPONENT: i32 = -1074;
@@ -28,10 +34,22 @@ pub struct ExactSum(Form);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum Form {
-    Narrow { digits: Digits, exponent: i16 },
-    Wide { digits: Box<BigInt>, exponent: i16 },
+    Narrow {
+        digits: Digits,
+        exponent: i16,
+    },
+    Wide {
+        digits: Box<BigInt>,
+        exponent: i16,
+    },
     NotFinite(Box<Parts>),
     WithZeros(Box<WithZeros>),
+    /// A tally of at most one value, such as a record's, which needs no allocation.
+    OneValue {
+        rank: i64,
+        count: i64,
+    },
+    Tally(Box<Tally>),
 }
 
 /// A sum in which some terms are -0. Neither field has this form itself.
@@ -103,6 +121,75 @@ impl ExactSum {
         }
     }
 
+    /// The tally of one value, or of none if that is NULL.
+    #[inline]
+    pub fn tally_of(value: &Value) -> Self {
+        let (rank, count) = match *value {
+            Value::Double(double) => (rank(double), 1),
+            _ => (0, 0),
+        };
+        Self(Form::OneValue { rank, count })
+    }
+
+    pub(crate) fn is_tally(&self) -> bool {
+        matches!(self.0, Form::OneValue { .. } | Form::Tally(_))
+    }
+
+    fn from_tally(tally: Tally) -> Self {
+        match tally.is_empty() {
+            true => Self::tally_of(&Value::Null),
+            false => Self(Form::Tally(tally.into())),
+        }
+    }
+
+    fn tally(&self) -> Cow<'_, Tally> {
+        let mut own = Tally::default();
+        match self.0 {
+            Form::Tally(ref tally) => return Cow::Borrowed(tally),
+            Form::OneValue { rank, count } => own.add_one(rank, count),
+            _ => debug_assert!(self.is_zero(), "a number is taken for a tally"),
+        }
+        Cow::Owned(own)
+    }
+
+    fn add_tally(&mut self, other: &Self) {
+        if other.is_zero() {
+            return;
+        } else if self.is_zero() {
+            return self.clone_from(other);
+        }
+        let mut tally = match std::mem::take(self) {
+            Self(Form::Tally(tally)) => tally,
+            own => own.tally().into_owned().into(),
+        };
+        match other.0 {
+            Form::OneValue { rank, count } => tally.add_one(rank, count),
+            _ => tally.add(&other.tally()),
+        }
+        *self = match tally.is_empty() {
+            true => Self::tally_of(&Value::Null),
+            false => Self(Form::Tally(tally)),
+        };
+    }
+
+    fn tally_times(&self, weight: BigInt) -> Self {
+        if let (&Form::OneValue { rank, count }, Some(weight)) = (&self.0, weight.to_i64())
+            && let Some(count) = count.checked_mul(weight)
+        {
+            return Self(Form::OneValue { rank, count });
+        }
+        Self::from_tally(self.tally().times(&weight))
+    }
+
+    /// About the memory that it has allocated, if it is a tally. A number has little or none.
+    #[inline]
+    pub fn tally_bytes(&self) -> usize {
+        match &self.0 {
+            Form::Tally(tally) => tally.bytes(),
+            _ => 0,
+        }
+    }
+
     fn with_zeros(rest: Self, zeros: Self) -> Self {
         match zeros.is_zero() {
             true => rest,
@@ -151,6 +238,7 @@ impl ExactSum {
             Form::Wide { digits, exponent } => (BigInt::clone(digits), *exponent),
             Form::NotFinite(parts) => return Parts::clone(parts),
             Form::WithZeros(both) => return both.rest.parts(),
+            Form::OneValue { .. } | Form::Tally(_) => return Parts::default(),
         };
         Parts {
             digits,
@@ -192,6 +280,8 @@ impl ExactSum {
             && let Some(sum) = add_narrow(a, b)
         {
             *self = sum;
+        } else if self.is_tally() || other.is_tally() {
+            self.add_tally(other);
         } else {
             self.add_wide(other);
         }
@@ -243,6 +333,8 @@ impl ExactSum {
         }
         if let Form::WithZeros(both) = &self.0 {
             return Self::with_zeros(both.rest.weighted(weight), both.zeros.weighted(weight));
+        } else if self.is_tally() {
+            return self.tally_times(weight.into());
         }
         Self::from_parts(self.parts().times(&weight.into()))
     }
@@ -251,6 +343,7 @@ impl ExactSum {
     #[inline]
     pub fn is_zero(&self) -> bool {
         matches!(self.as_narrow(), Some((0, _)))
+            || matches!(self.0, Form::OneValue { count: 0, .. })
     }
 
     /// The sum of `copies` copies of every term.
@@ -268,6 +361,8 @@ impl ExactSum {
         }
         if let Form::WithZeros(both) = &self.0 {
             return Self::with_zeros(both.rest.times(copies), both.zeros.times(copies));
+        } else if self.is_tally() {
+            return self.tally_times(copies.into());
         }
         Self::from_parts(self.parts().times(&copies.into()))
     }
@@ -287,6 +382,7 @@ impl ExactSum {
             Form::Wide { digits, exponent } => round(digits, i32::from(*exponent)),
             Form::NotFinite(parts) => parts.not_finite().unwrap_or(f64::NAN),
             Form::WithZeros(both) => both.rest.to_double(),
+            Form::OneValue { .. } | Form::Tally(_) => f64::NAN,
         }
     }
 
@@ -294,6 +390,7 @@ impl ExactSum {
     /// three times two to the minus one. Equal sums give the same text.
     pub fn to_text(&self) -> Value {
         let text = match self.parts().into_finite() {
+            _ if self.is_tally() => self.tally().to_text(),
             Ok((digits, exponent)) => match digits.trailing_zeros() {
                 Some(zeros) => {
                     format!("{}p{}", digits >> zeros, i64::from(exponent) + zeros as i64)
@@ -331,7 +428,9 @@ impl PartialEq for ExactSum {
         {
             return a == b;
         }
-        if self.zeros() != other.zeros() {
+        if self.is_tally() || other.is_tally() {
+            return self.tally() == other.tally();
+        } else if self.zeros() != other.zeros() {
             return false;
         }
         match (self.parts().into_finite(), other.parts().into_finite()) {

@@ -17,6 +17,7 @@ pub(crate) const OUT_OF_RANGE: &str = "22003";
 /// The most that the packed rows of a `string_agg` or an `array_agg` may take.
 const MAX_LIST_BYTES: usize = 16 << 20;
 
+const TOO_MANY_FOR_A_PERCENTILE: &str = "bigint out of range: too many values for a percentile";
 const TOO_LONG: &str = "numeric field overflow: a sum of more than 38 digits is not supported";
 
 impl Group {
@@ -102,9 +103,7 @@ fn number_of(values: &BTreeMap<Value, Count>) -> Result<f64, SqlError> {
     let all = (values.values()).fold(0, |all: Count, count| all.saturating_add(*count));
     match i64::try_from(all) {
         Ok(all) => Ok(all as f64),
-        Err(_) => Err(out_of_range(
-            "bigint out of range: too many values for a percentile",
-        )),
+        Err(_) => Err(out_of_range(TOO_MANY_FOR_A_PERCENTILE)),
     }
 }
 
@@ -198,7 +197,9 @@ fn places_of(aggregate: &Aggregate) -> i32 {
 }
 
 fn sum_or_mean(aggregate: &Aggregate, total: &ExactSum, values: Count) -> Result<Value, SqlError> {
-    if values == Count::MAX {
+    if aggregate.function == Function::Tally && i64::try_from(values).is_err() {
+        return Err(out_of_range(TOO_MANY_FOR_A_PERCENTILE));
+    } else if values == Count::MAX {
         return Err(out_of_range("too many values to sum"));
     }
     let divisor = if matches!(aggregate.function, Function::Avg) {

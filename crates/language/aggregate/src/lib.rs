@@ -11,6 +11,7 @@ mod leaders;
 mod partial;
 mod row;
 mod running;
+mod tally;
 
 pub use exact_sum::ExactSum;
 pub use failure::{Failure, FailureCount, GroupFailures};

@@ -17,7 +17,7 @@ pub enum State {
     Implied,
     /// `COUNT(x)`: the values that were not NULL.
     Count(Count),
-    /// `SUM` and `AVG`.
+    /// `SUM`, `AVG` and tallies.
     Sum {
         /// The sum of the values, or of their digits if they are decimals.
         total: ExactSum,
@@ -69,6 +69,10 @@ impl State {
                 total: ExactSum::default(),
                 values: 0,
             },
+            (_, Function::Tally) => Self::Sum {
+                total: ExactSum::tally_of(&Value::Null),
+                values: 0,
+            },
             (_, Function::Min) => Self::Min(Value::Null),
             (_, Function::Max) => Self::Max(Value::Null),
             (_, Function::Latest) => Self::Latest(Value::Null),
@@ -86,6 +90,7 @@ impl State {
             Self::Sum { total, values } => {
                 let mut term = ExactSum::default();
                 match *value {
+                    _ if total.is_tally() => term = ExactSum::tally_of(value),
                     Value::Int(int) => term.add_int(int.into()),
                     Value::Decimal { digits, .. } => term.add_int(digits),
                     Value::Double(double) => term.add_double(double),

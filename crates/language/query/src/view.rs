@@ -145,7 +145,9 @@ impl View {
         match (aggregate.function, &aggregate.argument) {
             (Function::Sum | Function::Avg | Function::OfValues(_), _) => true,
             (Function::Count, Argument::Distinct(_)) => false,
-            (Function::Count | Function::Percentile(_), _) => !self.has_few_combinations(),
+            (Function::Count | Function::Percentile(_) | Function::Tally, _) => {
+                !self.has_few_combinations()
+            }
             (Function::Min | Function::Max | Function::Latest, _) => false,
         }
     }
@@ -220,6 +222,9 @@ pub enum Function {
     Percentile(u64),
     /// Another function whose argument is [`Argument::Distinct`].
     OfValues(OfValues),
+    /// How often each double occurs, as the TEXT that [`Statistic::Percentile`](crate::Statistic::Percentile)
+    /// reads. It is kept as a sum is.
+    Tally,
 }
 
 /// An aggregate that is computed from a group's different values, each with its number of copies.
@@ -249,6 +254,7 @@ impl Function {
     pub fn result_type(self, input: Type) -> Option<Type> {
         match (self, input) {
             (Self::OfValues(_), _) => None,
+            (Self::Tally, _) => (input == Type::Double).then_some(Type::Text),
             (Self::Count, _) | (Self::Sum, Type::SmallInt | Type::Int) => Some(Type::BigInt),
             (Self::Min | Self::Max | Self::Latest | Self::Percentile(_), _)
             | (_, Type::Double | Type::Real | Type::Numeric | Type::Interval) => Some(input),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skewproof_aggregate::Failure;
+use skewproof_aggregate::{ExactSum, Failure};
 use skewproof_query::{Expr, SqlError, Value};
 
 use super::contest::Contest;
@@ -114,7 +114,10 @@ fn record(
         }
     }
     for (sum, &index) in payload.sums.iter_mut().zip(&own.layout.sums) {
-        add_to_sum(sum, &arguments[index]);
+        match own.layout.tallies.contains(&index) {
+            true => *sum = ExactSum::tally_of(&arguments[index]),
+            false => add_to_sum(sum, &arguments[index]),
+        }
     }
 }
 

@@ -227,6 +227,22 @@ impl Block {
     }
 
     pub fn bytes(&self) -> usize {
+        let width = self.width.sums;
+        let rows = self.sums.len().checked_div(width).unwrap_or(0);
+        self.own_bytes() + tally_bytes(rows, |row| &self.sums[row * width..][..width])
+    }
+
+    /// The same without what its sums have allocated.
+    pub fn own_bytes(&self) -> usize {
         self.words.capacity() * size_of::<Word>() + self.sums.capacity() * size_of::<ExactSum>()
     }
+}
+
+/// About the memory that the tallies among the sums of so many `rows` have allocated. It is judged from
+/// an even sample, since sizes are asked for at every version.
+pub(super) fn tally_bytes<'a>(rows: usize, sums_of: impl Fn(usize) -> &'a [ExactSum]) -> usize {
+    const SAMPLED_ROWS: usize = 64;
+    let sample = (0..rows).step_by(rows / SAMPLED_ROWS + 1);
+    let (sampled, sums) = (sample.len().max(1), sample.flat_map(sums_of));
+    sums.map(ExactSum::tally_bytes).sum::<usize>() * rows / sampled
 }

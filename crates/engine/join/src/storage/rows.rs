@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use skewproof_aggregate::ExactSum;
 
+use super::block::tally_bytes;
 use super::{Batch, Block, NO_ROW, Row, RowMut, Width, prefetch};
 use crate::payload::Form;
 use crate::word::Word;
@@ -354,13 +355,15 @@ impl Rows {
         let full = PAGE_ROWS * self.row_bytes();
         let first = match first {
             _ if self.is_given_back(0) => full,
-            Some((block, _)) => block.bytes(),
+            Some((block, _)) => block.own_bytes(),
             None => {
                 self.words[0].capacity() * size_of::<Word>()
                     + self.sums[0].capacity() * size_of::<ExactSum>()
             }
         };
-        first + (self.words.len() - 1) * full - self.pages_given_back * full
+        let with_sums = if self.width.sums > 0 { self.len } else { 0 };
+        let tallies = tally_bytes(with_sums as usize, |row| self.get(row as u32).sums);
+        first + (self.words.len() - 1) * full - self.pages_given_back * full + tallies
     }
 }
 

@@ -178,13 +178,16 @@ pub(super) fn finishes_cheaply(view: &View) -> bool {
 
 /// Whether the values of an aggregate's parts say anything about the whole.
 fn has_bound(view: &View, index: usize) -> bool {
-    !matches!(view.aggregates[index].function, Function::OfValues(_))
+    !matches!(
+        view.aggregates[index].function,
+        Function::OfValues(_) | Function::Tally
+    )
 }
 
 /// Whether parts together can rank earlier than each does alone.
 fn adds_up(view: &View, index: usize, direction: Direction) -> bool {
     match view.aggregates[index].function {
-        Function::Sum | Function::OfValues(_) => true,
+        Function::Sum | Function::OfValues(_) | Function::Tally => true,
         Function::Count => direction.descending,
         Function::Avg | Function::Min | Function::Max | Function::Latest => false,
         // It lies between the least and the greatest of the parts' percentiles, as a mean does.

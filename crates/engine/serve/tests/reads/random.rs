@@ -522,6 +522,7 @@ fn distinct_view(dice: &mut StdRng, on_error: OnError) -> String {
         "count(DISTINCT s)",
         "count(DISTINCT x + y)",
         "approx_percentile(x, 0.4)",
+        "percentile_disc(0.4) WITHIN GROUP (ORDER BY x)",
     ];
     any_view(dice, on_error, 2).replace("count(DISTINCT h)", &pick(dice, &others))
 }

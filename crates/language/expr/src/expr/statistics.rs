@@ -35,6 +35,9 @@ pub enum Statistic {
     ProductPart(u8),
     /// From the count, and the exact sums of y, of x and of [their products](Regression::PRODUCTS).
     Regression(Regression),
+    /// What `percentile_disc` gives for the fraction that has these bits, from a tally. That has `value*count `
+    /// for each double in order, where the value is in hexadecimal with its bytes swapped, to be short.
+    Percentile(u64),
 }
 
 /// One of the variances or standard deviations.
@@ -51,6 +54,9 @@ impl Statistic {
     pub fn apply(self, values: &[Value], ty: Type) -> Result<Value, SqlError> {
         match (self, values) {
             (Self::Coarse, [Value::Double(value)]) => Ok(Value::Double(coarse(*value))),
+            (Self::Percentile(bits), [Value::Text(tally)]) => {
+                Ok(percentile(tally, f64::from_bits(bits)).map_or(Value::Null, Value::Double))
+            }
             (Self::SquarePart(0), [Value::Double(x)]) => Ok(Value::Double(x * x)),
             (Self::SquarePart(_), [Value::Double(x)]) => Ok(Value::Double(x.mul_add(*x, -x * x))),
             (Self::ProductPart(0), [Value::Double(a), Value::Double(b)]) => {
@@ -86,6 +92,19 @@ fn coarse(value: f64) -> f64 {
     }
     let rounded = f64::from_bits((value.to_bits() + UNIT / 2) & !(UNIT - 1));
     rounded.clamp(f64::MIN, f64::MAX)
+}
+
+fn percentile(tally: &str, fraction: f64) -> Option<f64> {
+    let (mut entries, mut all) = (Vec::new(), 0_u64);
+    for (value, count) in (tally.split_ascii_whitespace()).filter_map(|it| it.split_once('*')) {
+        all = all.saturating_add(count.parse().ok()?);
+        entries.push((value, all));
+    }
+    let position = (fraction * all as f64).ceil() as u64;
+    let (value, _) = (entries.iter().find(|it| it.1 >= position)).or(entries.last())?;
+    Some(f64::from_bits(
+        u64::from_str_radix(value, 16).ok()?.swap_bytes(),
+    ))
 }
 
 fn square_part(digits: i128, part: u8) -> Value {

@@ -18,8 +18,9 @@ use std::ops::RangeInclusive;
 use super::sources::Sources;
 use crate::bind::{AggregateCall, FIRST_AGGREGATE};
 use crate::{
-    Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, TimeFunction,
-    TimeUnit, Type, Value, from_ordered_text, ordered_text, position_or_push, sort_key,
+    Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, Statistic,
+    TimeFunction, TimeUnit, Type, Value, from_ordered_text, ordered_text, position_or_push,
+    sort_key,
 };
 
 /// A sum with no more places than this has one part, and at least 14 digits before its point.
@@ -139,6 +140,19 @@ impl Storable {
         })
     }
 
+    /// The call as it is, unless it is a percentile of coarse values. Those are few enough to be tallied
+    /// beside their group, where any others are keys.
+    fn choose(&mut self, call: &AggregateCall) -> Expr {
+        match (call.function, &call.argument) {
+            (Function::Percentile(bits), Some(values)) if is_coarse(values) => {
+                let tally = self.keep(Function::Tally, values.clone());
+                let percentile = Operator::Statistic(Statistic::Percentile(bits));
+                Expr::call(percentile, vec![tally], call.ty)
+            }
+            _ => self.push(call.clone()),
+        }
+    }
+
     fn aggregate(&mut self, call: &AggregateCall) -> Expr {
         if let (Function::Sum, Type::Real, Some(real)) = (call.function, call.ty, &call.argument) {
             let sum = self.keep(Function::Sum, real.clone().cast(Type::Double));
@@ -148,7 +162,7 @@ impl Storable {
             (call.function, call.distinct, &call.argument)
             && values.can_be_negative_zero()
         {
-            let chosen = self.push(call.clone());
+            let chosen = self.choose(call);
             return self.with_sign(chosen, Function::Max, values);
         }
         let Some(argument) = call
@@ -156,7 +170,7 @@ impl Storable {
             .as_ref()
             .filter(|argument| !argument.ty().is_stored())
         else {
-            return self.push(call.clone());
+            return self.choose(call);
         };
         let text = || argument.clone().cast(Type::Text);
         match call.function {
@@ -179,7 +193,7 @@ impl Storable {
                     call.ty,
                 )
             }
-            Function::OfValues(_) => self.push(call.clone()),
+            Function::OfValues(_) | Function::Tally => self.push(call.clone()),
             Function::Sum => self.sum(argument).0,
             Function::Avg => {
                 let (sum, part) = self.sum(argument);
@@ -378,4 +392,15 @@ fn math(function: MathFunction, args: Vec<Expr>, ty: Type) -> Expr {
 
 fn arithmetic(operator: Arithmetic, left: Expr, right: Expr, ty: Type) -> Expr {
     Expr::call(Operator::Arithmetic(operator), vec![left, right], ty)
+}
+
+/// Whether these are the values of an `approx_percentile`, with or without a FILTER.
+fn is_coarse(values: &Expr) -> bool {
+    match values {
+        Expr::Call(Operator::Statistic(Statistic::Coarse), ..) => true,
+        Expr::Call(Operator::Case, args, _) => {
+            matches!(&args[..], [_, values, Expr::Literal(Value::Null, _)] if is_coarse(values))
+        }
+        _ => false,
+    }
 }

@@ -182,7 +182,7 @@ fn aggregate(view: &View, aggregate: &Aggregate, group: &[Combination]) -> Resul
             let position = (f64::from_bits(bits) * values.len() as f64).ceil() as usize;
             Ok(values.select_nth_unstable(position.max(1) - 1).1.clone())
         }
-        Function::OfValues(_) => unreachable!("no case has such an aggregate"),
+        Function::OfValues(_) | Function::Tally => unreachable!("no case has such an aggregate"),
         Function::Min => Ok(values.into_iter().min().unwrap_or_default()),
         Function::Max | Function::Latest => Ok(values.into_iter().max().unwrap_or_default()),
     }

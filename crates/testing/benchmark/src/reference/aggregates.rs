@@ -51,7 +51,7 @@ pub fn gather(call: &AggregateCall, arguments: logical::Expr) -> logical::Expr {
         Function::Min => min(arguments),
         Function::Max | Function::Latest => max(arguments),
         Function::Sum | Function::Avg => total(call, arguments),
-        Function::Percentile(_) | Function::OfValues(_) => array_agg(arguments),
+        Function::Percentile(_) | Function::OfValues(_) | Function::Tally => array_agg(arguments),
     }
 }
 
