@@ -86,6 +86,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 records_received: work.records,
                 bytes_received: work.bytes,
                 busy_seconds: work.apply_seconds + work.build_seconds + work.read_seconds,
+                stored_rows: work.stored_rows,
                 state_bytes: work.state_bytes,
                 frozen_bytes: work.frozen_bytes,
                 prepared_steps: work.prepared_steps,

@@ -150,6 +150,8 @@ pub struct WorkerStatus {
     pub bytes_received: u64,
     /// Time spent applying records and answering reads.
     pub busy_seconds: f64,
+    /// The rows that the view's cells store.
+    pub stored_rows: u64,
     /// Memory held by the view's cells.
     pub state_bytes: u64,
     /// The size of their segments.

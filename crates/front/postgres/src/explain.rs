@@ -1,4 +1,5 @@
 //! EXPLAIN: how a view is spread over the workers, or how a query would be if it became one.
+//! With ANALYZE, also what each of its parts has cost.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -6,7 +7,7 @@ use std::time::{Duration, Instant};
 use skewproof_gateway::{Client, Read, SharedBy};
 use skewproof_hypercube::{Partitioning, Planner};
 use skewproof_join::join_graph;
-use skewproof_net::Status;
+use skewproof_net::{Status, WorkerStatus};
 use skewproof_query::plan::Source;
 use skewproof_query::{
     Catalog, Interval, Shape, SqlError, Value, View, contain, contain_definition, within_effort,
@@ -53,6 +54,11 @@ pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<St
         }
         None => lines.extend(contain(|| Ok(first_plan(&view, &status)))?),
     }
+    if let Explained::Analyzed(_) = subject {
+        let parts = inner.iter().chain([&view]);
+        let parts = parts.map(|it| client.sharing(it.id).map_or(it.clone(), |it| it.shared));
+        lines.extend(costs(&Vec::from_iter(parts), &status));
+    }
     Ok(lines)
 }
 
@@ -72,6 +78,26 @@ async fn definitions(
         None => skewproof_sql::definitions(&catalog),
     };
     (tokio::task::spawn_blocking(work).await).map_err(SqlError::internal)?
+}
+
+/// A line for each part of a view, and one for them all. Counts run from each node's start.
+fn costs(parts: &[Arc<View>], status: &Status) -> Vec<String> {
+    let line = |label: String, parts: &[Arc<View>]| {
+        let is_part = |it: &&WorkerStatus| parts.iter().any(|part| part.name == it.view);
+        let work = || status.workers.iter().filter(is_part);
+        let sum = |of: fn(&WorkerStatus) -> u64| work().map(of).sum::<u64>();
+        let views = (status.views.iter()).filter(|(id, _)| parts.iter().any(|it| it.id == **id));
+        format!(
+            "{label}: {} rows received, {} rows stored, {} bytes in memory, {} bytes frozen, {:.3} CPU seconds",
+            sum(|it| it.records_received),
+            sum(|it| it.stored_rows),
+            sum(|it| it.state_bytes),
+            sum(|it| it.frozen_bytes),
+            views.fold(0.0, |sum, (_, it)| sum + it.cpu_seconds),
+        )
+    };
+    let each = (parts.chunks(1)).map(|part| line(format!("cost of {}", part[0].name), part));
+    each.chain([line("total cost".into(), parts)]).collect()
 }
 
 /// What is kept that a query would be answered from.

@@ -37,6 +37,8 @@ pub enum Statement {
 pub enum Explained {
     /// `EXPLAIN [MATERIALIZED] [VIEW] name`.
     View(String),
+    /// The same after `ANALYZE`.
+    Analyzed(String),
     /// A SELECT, or the one in a CREATE MATERIALIZED VIEW.
     Query(Box<ast::Query>),
     /// `EXPLAIN DEFINITIONS`, and the script that may follow. A view of that name needs `EXPLAIN VIEW`.
@@ -119,7 +121,16 @@ fn cursor_step(parser: &mut Parser) -> Result<(String, usize), Unparsed> {
 }
 
 fn explained(parser: &mut Parser) -> Result<Explained, Unparsed> {
-    syntax::refuse([(parser.peek_keyword(Keyword::ANALYZE), "EXPLAIN ANALYZE")])?;
+    if !parser.parse_keyword(Keyword::ANALYZE) {
+        return subject(parser);
+    }
+    match subject(parser)? {
+        Explained::View(name) => Ok(Explained::Analyzed(name)),
+        _ => Err(SqlError::unsupported("EXPLAIN ANALYZE of anything but a view's name").into()),
+    }
+}
+
+fn subject(parser: &mut Parser) -> Result<Explained, Unparsed> {
     if parse_word(parser, "DEFINITIONS") {
         let has_script = parser.peek_token_ref().token != Token::EOF;
         let script = has_script.then(|| parser.parse_value()).transpose()?;

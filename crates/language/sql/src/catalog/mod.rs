@@ -114,6 +114,11 @@ impl Define for Catalog {
             (view.clone(), catalog.inner_views(view).cloned().collect())
         };
         match subject {
+            Explained::Analyzed(name) if self.plain_view(name).is_some() => Err(SqlError::new(
+                "42809",
+                format!("\"{name}\" is not materialized, so it has no costs of its own"),
+            )),
+            Explained::Analyzed(name) => self.explained(&Explained::View(name.clone())),
             Explained::View(name) if matches!(self.find(name), Some((Kind::Stream, _))) => {
                 Err(wrong_kind(name, Kind::View))
             }
