@@ -91,6 +91,9 @@ These twelve explain most of the design. Read them in this order.
 - [Ten thousand dashboards](ten-thousand-dashboards.md): popular shapes, searches that survive a split, typed slots, and rows read in batches.
 - [Ad hoc reads](ad-hoc-reads.md): our own planner and executor in place of DataFusion, and catalogs as ordinary tables.
 - [One limit on a gateway's memory](one-gateway-limit.md): all kinds in one set of books, and who fails when it is full.
+- [A crowd that reconnects](crowds-that-reconnect.md): a turnstile that idled the gateway, and four lanes for paced subscribers.
+- [Aggregating a stream on the routers](aggregating-streams.md): Arrow batches go into the workers' buckets.
+- [Approximate percentiles as tallies](percentile-tallies.md): a histogram that the engine takes for a sum.
 - [SELECT from a stream](reading-streams.md): routers search the log backwards, between their frames.
 - [Scraped views, and sinks that page](alertmanager.md): alerts as a function of a sink's journal.
 - [Metrics from Prometheus and OpenTelemetry](metrics-in.md): counting a retry once when nothing is numbered.
