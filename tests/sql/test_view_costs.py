@@ -51,7 +51,9 @@ def test_approx_percentile_stays_right_in_a_join_as_rows_leave_and_after_a_resta
         approx_percentile(w, 1) FILTER (WHERE w < 3) AS c FROM t JOIN u USING (k) GROUP BY g"""
     corners = ["NULL", "'NaN'", "'-Infinity'", "'-0'", "0", "5e-324"]
     with Cluster(tmp_path, "--checkpoint-interval-ms", 200, workers=2) as cluster:
-        cluster.sql("CREATE TABLE t (id INT PRIMARY KEY, k INT, x FLOAT8); CREATE TABLE u (id INT PRIMARY KEY, k INT, g INT, w FLOAT8)")
+        cluster.sql(
+            "CREATE TABLE t (id INT PRIMARY KEY, k INT, x FLOAT8); CREATE TABLE u (id INT PRIMARY KEY, k INT, g INT, w FLOAT8)"
+        )
         cluster.sql(f"CREATE MATERIALIZED VIEW v AS {query}; CREATE MATERIALIZED VIEW top AS SELECT max(a) FROM v")
         for change in [
             "INSERT INTO t SELECT i, i % 20, sin(i) * i FROM generate_series(1, 3000) i",
