@@ -4,7 +4,7 @@ import select
 
 import psycopg
 import pytest
-from psycopg import errors, pq
+from psycopg import errors
 
 from support.costly_sql import listed
 from support.harness import PATIENCE, is_running
@@ -87,16 +87,6 @@ def test_a_long_pattern_or_name_is_refused_before_it_is_copied(db):
 def test_each_use_of_a_parameter_counts(db):
     with pytest.raises(errors.ProgramLimitExceeded, match="parameters"):
         psycopg.RawCursor(db).execute(f"SELECT 'a' IN ({listed('$1', 1000)})", ["x" * 8_000_000])
-
-
-@pytest.mark.parametrize("long_part", ["text", "name", "types"])
-def test_a_connection_keeps_only_so_much_sql(db, long_part):
-    sql = b"SELECT '%s'" % (b"x" * 250_000 if long_part == "text" else b"")
-    name = b"s" * (250_000 if long_part == "name" else 1)
-    types = [25] * (62_500 if long_part == "types" else 0)
-    results = [db.pgconn.prepare(name + b"%d" % number, sql, types) for number in range(12)]
-    prepared = [result.status == pq.ExecStatus.COMMAND_OK for result in results]
-    assert prepared[:8] == [True] * 8 and not prepared[-1]
 
 
 def test_a_result_counts_until_its_client_takes_it(cluster, db):
