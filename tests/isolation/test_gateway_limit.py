@@ -8,6 +8,7 @@ from pathlib import Path
 import psycopg
 import pytest
 from psycopg import pq
+
 from support.gateway_memory import check_subscriptions_that_begin_together
 from support.harness import Cluster
 

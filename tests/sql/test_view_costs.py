@@ -26,7 +26,7 @@ def test_explain_analyze_shows_each_part_and_their_totals(tmp_path: Path) -> Non
         parts = costs(cluster, "v")
         total = parts.pop("total")
         assert len(parts) == 2 and parts["v"][1] < 100 and total[0] >= 5000 and total[2] > 0 and total[4] > 0
-        assert total == pytest.approx([sum(column) for column in zip(*parts.values())], abs=0.002)
+        assert total == pytest.approx([sum(column) for column in zip(*parts.values(), strict=True)], abs=0.002)
         with pytest.raises(errors.WrongObjectType):
             cluster.sql("EXPLAIN ANALYZE plain")
         with pytest.raises(errors.FeatureNotSupported):
