@@ -131,8 +131,6 @@ impl Figures {
         let cores = |role: &String| (role.clone(), cpu_of(role).rate_until(length_s));
         let cores_by_role: BTreeMap<_, _> = last.cpu_seconds.keys().map(cores).collect();
         let cpu_seconds: f64 = cores_by_role.keys().map(|role| cpu_of(role).total()).sum();
-        let last_fed = samples[1..].iter().find(|it| it.at_s >= length_s);
-        let last_fed = last_fed.unwrap_or(last);
         let state = |sample: &Sample| sample.state_bytes.values().sum::<f64>();
         let mean_state = state(last) / last.state_bytes.len() as f64;
         let totals = &trial.producers.totals;
@@ -161,8 +159,7 @@ impl Figures {
                 / mean_state,
             cores_by_role,
             memory_by_role: last.memory_by_role.clone(),
-            bench_cores: (last_fed.own_cpu_seconds - first.own_cpu_seconds)
-                / (last_fed.at_s - first.at_s),
+            bench_cores: own_cores(&samples, length_s),
             ingest_bytes_per_record: totals.bytes.load(Relaxed) as f64 / last.acknowledged as f64,
             state_bytes: state(last),
             peak_state_bytes: greatest(samples.iter().map(state)),
@@ -226,6 +223,14 @@ fn fault_outcomes(faults: Vec<Fault>, p99_ms_by_second: &[u64]) -> Vec<FaultOutc
         .zip(bounds.windows(2))
         .map(outcome)
         .collect()
+}
+
+/// The cores that the benchmark itself used while the feed ran.
+fn own_cores(samples: &[Sample], length_s: f64) -> f64 {
+    let (first, last) = (&samples[0], &samples[samples.len() - 1]);
+    let last_fed = samples[1..].iter().find(|it| it.at_s >= length_s);
+    let last = last_fed.unwrap_or(last);
+    (last.own_cpu_seconds - first.own_cpu_seconds) / (last.at_s - first.at_s)
 }
 
 fn shows_fault(before: &Sample, after: &Sample) -> bool {
