@@ -40,4 +40,5 @@ One stall lasts until the link is mended. It loses no record.
 **The fix.** Such a node now [shakes hands](../crates/front/security/src/probe.rs) and sends its request inside. It does not check the broker's certificate for this, since it sends no secret and reads nothing but the fact of an answer.
 A listener that refuses the handshake with a reason counts as answering. The tests are unit tests there and in [`complaints.rs`](../crates/storage/log/src/kafka/complaints.rs), since the usual build lacks TLS to Kafka.
 
-**The cost.** Each try is a full handshake, which gets a second of its own. The try has no certificate to show, so a listener that asks for one passes once it has asked, whatever is behind it.
+**The cost.** Each try is a full handshake, which gets a second of its own. At first the try had no certificate to show, so a listener that asked for one passed, whatever was behind it.
+It now shows the one in the node's Kafka settings. Only a plain PEM key can be read, so with an encrypted one or a keystore such a listener still passes.

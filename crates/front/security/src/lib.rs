@@ -24,7 +24,7 @@ pub use connection::{Blocking, Connection, Parked};
 pub use credentials::{Credentials, Gate};
 pub use limits::{ConnectionLimits, Place, TooManyConnections};
 pub use listener::{Accepted, Listener, bind};
-pub use probe::answers_over_tls;
+pub use probe::{Pems, answers_over_tls};
 pub use rights::{Action, Forbidden, Rights, ViewQuota};
 pub use scram::Scram;
 pub use secret::Token;

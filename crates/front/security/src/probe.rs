@@ -10,8 +10,10 @@ use std::time::Duration;
 
 use rustls::client::ResolvesClientCert;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::crypto::CryptoProvider;
 use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
-use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, DigitallySignedStruct, Error, SignatureScheme};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
@@ -20,13 +22,18 @@ use tokio_rustls::TlsConnector;
 
 use crate::tls::provider;
 
+/// A client's certificate chain and its private key, in PEM.
+pub type Pems = [Vec<u8>; 2];
+
 /// Whether `host`, at the other end of `stream`, shakes hands and then answers `request`, each within
-/// `time_limit`. One that refuses the handshake with a reason, or wants a certificate, counts as answering.
+/// `time_limit`. One that refuses the handshake with a reason counts as answering. So does one that wants a
+/// certificate, unless `pems` can be read as one and its key.
 pub async fn answers_over_tls<S>(
     host: &str,
     stream: S,
     request: &[u8],
     time_limit: Duration,
+    pems: Option<&Pems>,
 ) -> bool
 where
     S: AsyncRead + AsyncWrite + Unpin,
@@ -36,7 +43,8 @@ where
         schemes: provider
             .signature_verification_algorithms
             .supported_schemes(),
-        was_asked_for_certificate: AtomicBool::new(false),
+        certificate: pems.and_then(|it| certified(it, &provider)),
+        lacked_certificate: AtomicBool::new(false),
     });
     let builder =
         ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
@@ -55,24 +63,36 @@ where
         timeout(time_limit, stream.read_u8()).await?
     };
     let is_refusal = |error: io::Error| error.get_ref().is_some_and(|it| it.is::<Error>());
-    asking.await.err().is_none_or(is_refusal) || stranger.was_asked_for_certificate.load(Relaxed)
+    asking.await.err().is_none_or(is_refusal) || stranger.lacked_certificate.load(Relaxed)
 }
 
-/// A client that accepts any certificate, and has none.
+fn certified([chain, key]: &Pems, provider: &CryptoProvider) -> Option<Arc<CertifiedKey>> {
+    let chain = CertificateDer::pem_slice_iter(chain).collect::<Result<_, _>>();
+    let key = PrivateKeyDer::from_pem_slice(key).ok()?;
+    Some(
+        CertifiedKey::from_der(chain.ok()?, key, provider)
+            .ok()?
+            .into(),
+    )
+}
+
+/// A client that accepts any certificate.
 #[derive(Debug)]
 struct Stranger {
     schemes: Vec<SignatureScheme>,
-    was_asked_for_certificate: AtomicBool,
+    certificate: Option<Arc<CertifiedKey>>,
+    /// Whether it was asked for a certificate, and had none.
+    lacked_certificate: AtomicBool,
 }
 
 impl ResolvesClientCert for Stranger {
     fn resolve(&self, _: &[&[u8]], _: &[SignatureScheme]) -> Option<Arc<CertifiedKey>> {
-        self.was_asked_for_certificate.store(true, Relaxed);
-        None
+        (self.lacked_certificate).store(self.certificate.is_none(), Relaxed);
+        self.certificate.clone()
     }
 
     fn has_certs(&self) -> bool {
-        false
+        self.certificate.is_some()
     }
 }
 
@@ -118,6 +138,10 @@ mod tests {
 
     /// Whether a listener passes that shakes hands, if it has an acceptor, and then sends `reply` and hangs up.
     async fn passes(acceptor: Option<&Acceptor>, reply: &[u8]) -> bool {
+        passes_with(None, acceptor, reply).await
+    }
+
+    async fn passes_with(pems: Option<&Pems>, acceptor: Option<&Acceptor>, reply: &[u8]) -> bool {
         let (near, mut far) = tokio::io::duplex(1 << 16);
         let serving = async move {
             let Some(acceptor) = acceptor else {
@@ -130,7 +154,7 @@ mod tests {
             stream.shutdown().await
         };
         tokio::join!(
-            answers_over_tls("broker", near, b"?", Duration::from_secs(60)),
+            answers_over_tls("broker", near, b"?", Duration::from_secs(60), pems),
             serving
         )
         .0
@@ -152,15 +176,15 @@ mod tests {
         Ok(())
     }
 
-    /// A known issue: the probe has no certificate. See journal/bug-silent-broker.md.
     #[tokio::test]
-    #[should_panic = "it passes for sound"]
-    async fn known_issue_a_proxy_that_wants_a_certificate_and_has_no_broker_fails() {
+    async fn a_proxy_that_wants_a_certificate_and_has_no_broker_fails() {
         let dir = tempfile::tempdir().unwrap();
         let keys = Credentials::at(dir.path());
         keys.create_authority().unwrap();
         keys.issue_node(&keys, &[]).unwrap();
         let mutual = keys.node_tls().unwrap().acceptor;
-        assert!(!passes(Some(&mutual), b"").await, "it passes for sound");
+        let pems = ["node.pem", "node.key"].map(|it| std::fs::read(dir.path().join(it)).unwrap());
+        assert!(passes_with(Some(&pems), Some(&mutual), b"!").await);
+        assert!(!passes_with(Some(&pems), Some(&mutual), b"").await);
     }
 }

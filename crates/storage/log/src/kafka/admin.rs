@@ -16,6 +16,7 @@ use rdkafka::{
     client::{Client, DefaultClientContext},
     error::KafkaResult,
 };
+use skewproof_security::Pems;
 
 use super::settings;
 use crate::{Brokers, lock};
@@ -52,6 +53,15 @@ impl Admin {
     pub fn uses_tls(&self) -> bool {
         let protocol = self.config.get("security.protocol");
         protocol.is_some_and(|it| it.to_ascii_lowercase().contains("ssl"))
+    }
+
+    /// The client's certificate and key, if its settings give them in PEM.
+    pub fn pems(&self) -> Option<Pems> {
+        let read = |name| match self.config.get(&format!("ssl.{name}.pem")) {
+            Some(text) => Some(text.into()),
+            None => std::fs::read(self.config.get(&format!("ssl.{name}.location"))?).ok(),
+        };
+        Some([read("certificate")?, read("key")?])
     }
 
     /// The client, for one request.

@@ -21,7 +21,7 @@ use rdkafka::{
     admin::{AdminOptions, ResourceSpecifier},
     metadata::Metadata,
 };
-use skewproof_security::answers_over_tls;
+use skewproof_security::{Pems, answers_over_tls};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
     net::TcpStream,
@@ -93,7 +93,10 @@ impl Complaints {
             return;
         }
         let addresses = lock(&self.addresses).clone();
-        let tries = addresses.values().map(|it| answers(it, admin.uses_tls()));
+        let pems = admin.pems();
+        let tries = addresses
+            .values()
+            .map(|it| answers(it, admin.uses_tls(), pems.as_ref()));
         let outcomes = addresses.keys().zip(join_all(tries).await);
         let mut missed = Vec::from_iter(outcomes.filter(|(_, is_up)| !is_up).map(|(id, _)| *id));
         self.is_in_doubt.fetch_or(!missed.is_empty(), Relaxed);
@@ -121,7 +124,7 @@ impl Complaints {
 }
 
 /// A sound broker says something.
-async fn answers((host, port): &(String, u16), expects_tls: bool) -> bool {
+async fn answers((host, port): &(String, u16), expects_tls: bool, pems: Option<&Pems>) -> bool {
     let connecting = TcpStream::connect((host.as_str(), *port));
     let Ok(Ok(mut connection)) = timeout(CONNECT_TIMEOUT, connecting).await else {
         return false;
@@ -129,7 +132,7 @@ async fn answers((host, port): &(String, u16), expects_tls: bool) -> bool {
     if expects_tls {
         // The request follows the handshake's last message, and must not wait for its acknowledgement.
         let _ = connection.set_nodelay(true);
-        return answers_over_tls(host, connection, &PROBE, ANSWER_TIMEOUT).await;
+        return answers_over_tls(host, connection, &PROBE, ANSWER_TIMEOUT, pems).await;
     }
     let asking = async {
         connection.write_all(&PROBE).await?;
@@ -162,6 +165,6 @@ mod tests {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = ("127.0.0.1".into(), listener.local_addr().unwrap().port());
         tokio::spawn(async move { drop(listener.accept().await) });
-        assert!(!answers(&address, true).await);
+        assert!(!answers(&address, true, None).await);
     }
 }
