@@ -127,6 +127,13 @@ def test_bench_kills_and_pauses_workers_that_hold_preloaded_state(tmp_path):
     assert report["moved_bytes"] > 0 and report["checks"][-1]["records"] > 360000
 
 
+def test_bench_makes_named_nodes_sick(tmp_path):
+    faults = ["--sick", "worker-1:tenth@1,leader:pause@3,router:hiccup@5", "--pause-for", 1]
+    report = bench(tmp_path, "--feed", "lifecycle", "--rate", 5000, *faults)
+    injected = [(fault["action"], fault["workers"][0]) for fault in report["injected_faults"]]
+    assert injected == [("tenth", "worker-1"), ("pause", "coordinator-0"), ("hiccup", "router-0")]
+
+
 def test_the_benchmark_script_rewrites_only_its_section_of_the_page(tmp_path):
     page, markers = tmp_path / "page.md", [f"<!-- scripts/benchmark: {end} -->" for end in ("begin", "end")]
     page.write_text("before\n{}\nold figures\n{}\nafter\n".format(*markers))

@@ -25,6 +25,7 @@ mod report;
 mod sample;
 mod search;
 mod setup;
+mod sickness;
 mod sinks;
 mod slices;
 mod staleness;

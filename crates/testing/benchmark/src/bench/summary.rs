@@ -4,7 +4,6 @@ use std::fmt::{self, Display, Formatter};
 
 use super::balance::ViewBalance;
 use super::check::Check;
-use super::faults::Action;
 use super::footprint::Growth;
 use super::report::{Figures, Report};
 use super::search::Attempt;
@@ -213,12 +212,11 @@ impl Display for Figures {
         }
         for outcome in &self.injected_faults {
             let (fault, worst) = (&outcome.fault, outcome.worst_second_p99_ms);
-            let action = match fault.action {
-                Action::Kill => "killed",
-                Action::Pause => "paused",
-            };
-            let label = format!("{} {action} at {} s", fault.workers.len(), fault.at_s);
-            line(out, &label, format!("p99 {worst} ms in the worst second"))?;
+            line(
+                out,
+                &fault.label(),
+                format!("p99 {worst} ms in the worst second"),
+            )?;
         }
         for view in &self.views {
             write!(out, "{view}")?;
