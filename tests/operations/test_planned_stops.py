@@ -54,6 +54,7 @@ def test_every_role_says_when_it_is_ready_and_stops_even_if_it_is_the_last_of_it
             process.terminate()
             # A node that waited for a successor would take a minute.
             assert process.wait(50) == 0
+            assert "panicked" not in Path(cluster.node(f"{role}-0")["output"]).read_text()
 
 
 def test_a_worker_stays_until_its_cells_have_moved_and_no_reader_needs_them(tmp_path: Path) -> None:

@@ -64,7 +64,11 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
         .enable_all()
         .build()?;
     let outcome = runtime.block_on(work);
-    runtime.shutdown_background();
+    match threads {
+        // Other threads may still be using its timers, and would panic if it ended before the process.
+        Some(_) => std::mem::forget(runtime),
+        None => runtime.shutdown_background(),
+    }
     outcome
 }
 
