@@ -67,7 +67,7 @@ pub const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
 /// A worker that another cluster invites gives up its own after this long without a message.
 pub const ORPHANED_AFTER: Duration = Duration::from_secs(5);
 
-// Routers' standbys, and planned stops
+// Slow nodes, routers' standbys, and planned stops
 
 /// A router loses its partitions if it has not routed a version this long after its standbys could have.
 pub const ROUTER_LEFT_BEHIND_AFTER: Duration = Duration::from_millis(300);
@@ -77,6 +77,14 @@ pub const FIRST_PROBATION: Duration = Duration::from_secs(5);
 pub const MAX_PROBATION: Duration = Duration::from_secs(320);
 /// The doubling is forgotten this long after a probation has ended.
 pub const PROBATION_MEMORY: Duration = Duration::from_secs(60);
+/// A worker may be sick if it is this late with versions on average,
+pub const SICK_WORKER_LATE_BY: Duration = Duration::from_millis(500);
+/// in each second of this time.
+pub const WORKER_WATCHED_FOR: Duration = Duration::from_secs(3);
+/// It keeps its cells if they have not been rebuilt elsewhere in this time, since no plan changes meanwhile.
+pub const SICK_WORKER_REPLACED_WITHIN: Duration = Duration::from_secs(60);
+/// A worker's first probation. It is longer than a router's, since its return moves cells.
+pub const FIRST_WORKER_PROBATION: Duration = Duration::from_secs(20);
 /// How often the leader tells each router what to read, while that does not change.
 pub const READING_REPEATED_EVERY: Duration = Duration::from_millis(500);
 /// How often a node that is leaving asks whether it may stop.
@@ -364,8 +372,18 @@ pub const FRAME_INQUIRY_INTERVAL: Duration = Duration::from_millis(300);
 
 // Reads and ingest at a gateway
 
-/// Ingest is refused while saved records have waited this long. A lost node is replaced sooner.
+/// Requests with records are refused while saved ones have waited this long. A lost node is replaced sooner.
 pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
+/// Until they have waited this much longer, a request is first held for up to as long.
+pub const REQUESTS_HELD_FOR: Duration = Duration::from_secs(2);
+/// Channels need credit while saved records have waited this long.
+pub const RATIONED_AFTER: Duration = Duration::from_secs(1);
+/// They may then have as much waiting as the workers have lately applied in this time.
+pub const INGEST_CREDIT_HORIZON: Duration = Duration::from_secs(2);
+/// How often input that is held looks for room.
+pub const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
+/// Channels are refused too once nothing has been applied, or their views have lagged, for this long.
+pub const CHANNELS_HELD_FOR: Duration = Duration::from_secs(10);
 /// A statement fails if the control log has not answered in this time.
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
 /// A gateway is not ready once versions have been cut for this long without reaching the workers.
@@ -483,4 +501,7 @@ const _: () = {
     ));
     // A lost node is replaced before the wait for it has input refused.
     assert!(is_shorter(DEAD_AFTER, MAX_INGEST_LAG));
+    // Channels that use all their credit neither escape rationing, nor have requests refused.
+    assert!(is_shorter(RATIONED_AFTER, INGEST_CREDIT_HORIZON));
+    assert!(is_shorter(INGEST_CREDIT_HORIZON, MAX_INGEST_LAG));
 };

@@ -1,7 +1,7 @@
 //! Measures how long this gateway's saved records have been waiting to be applied by the workers.
 //!
 //! That one number reflects every bottleneck after the log, from a dead router to a slow worker.
-//! The gateway therefore uses it to decide when to refuse input.
+//! The gateway therefore uses it to decide when to slow or refuse input (`overload.rs`).
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -13,26 +13,39 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use skewproof_control::ControlState;
-use skewproof_control::timing::{MAX_INGEST_LAG, with_grace};
+use skewproof_control::timing::{RATIONED_AFTER, with_grace};
 use skewproof_log::{Log, LogError, Partition, Reader, Topic};
 use skewproof_net::lock;
 use tokio::time::{Instant, sleep};
 
+use crate::credit::{Credit, Mark, Meter};
 use crate::ends::Ends;
 
 /// An entry's offset is doubted once it has waited this long, which is well before input is refused.
 const DOUBTED_AFTER: Duration = Duration::from_millis(750);
 
+/// An entry that has not been applied yet.
+struct Saved {
+    at: Instant,
+    offset: u64,
+    /// What had been let in when its append began.
+    mark: Mark,
+}
+
 /// A wrapper around the log that records the time and offset of each append.
 pub struct Backlog {
     log: Arc<dyn Log>,
     /// For each partition, the appends that have not been applied yet. This stays bounded, because
-    /// input is refused once the oldest is too old.
-    saved: Mutex<BTreeMap<u32, VecDeque<(Instant, u64)>>>,
+    /// input is slowed or refused once the oldest is too old.
+    saved: Mutex<BTreeMap<u32, VecDeque<Saved>>>,
+    pub meter: Meter,
+    credit: Mutex<Credit>,
+    /// Held by the channel that is next to get credit.
+    pub turn: tokio::sync::Mutex<()>,
     ends: Option<Ends>,
     is_full: AtomicBool,
     created: Instant,
-    /// No entry can be too old before this many milliseconds after `created`.
+    /// No entry can be older than [`RATIONED_AFTER`] before this many milliseconds after `created`.
     young_until_ms: AtomicU64,
 }
 
@@ -42,6 +55,9 @@ impl Backlog {
             ends: Ends::of(&log),
             log,
             saved: Mutex::default(),
+            meter: Meter::default(),
+            credit: Mutex::default(),
+            turn: tokio::sync::Mutex::default(),
             is_full: AtomicBool::new(false),
             created: Instant::now(),
             young_until_ms: AtomicU64::new(0),
@@ -53,16 +69,26 @@ impl Backlog {
         self.is_full.load(Relaxed)
     }
 
-    /// The [age](Self::age), if it is a reason to refuse input. Most calls take no lock.
-    pub fn excessive_age(&self, state: &ControlState) -> Option<Duration> {
+    /// The [age](Self::age), if it is over a `limit` of at least [`RATIONED_AFTER`]. Most calls take no lock.
+    pub fn age_over(&self, state: &ControlState, limit: Duration) -> Option<Duration> {
         let now = self.created.elapsed();
         if now < Duration::from_millis(self.young_until_ms.load(Relaxed)) {
             return None;
         }
-        let (age, limit) = (self.age(state), with_grace(MAX_INGEST_LAG));
-        let until = now + limit.saturating_sub(age);
+        let age = self.age(state);
+        let until = now + with_grace(RATIONED_AFTER).saturating_sub(age);
         (self.young_until_ms).store(until.as_millis() as u64, Relaxed);
-        (age > limit).then_some(age)
+        (age > with_grace(limit)).then_some(age)
+    }
+
+    /// Whether channels have [credit](crate::credit) left.
+    pub fn has_credit(&self) -> bool {
+        lock(&self.credit).has_room(self.meter.mark())
+    }
+
+    /// For how long the oldest entry has been the oldest.
+    pub fn standstill(&self) -> Duration {
+        lock(&self.credit).standstill(Instant::now())
     }
 
     /// The age of the oldest entry that the views which set the pace have not applied.
@@ -71,16 +97,20 @@ impl Backlog {
             // These entries may be in a short log that is about to be replaced, and then are never applied.
             lock(&self.saved).clear();
         }
-        let (mut age, now) = (Duration::ZERO, Instant::now());
-        for (partition, saved) in lock(&self.saved).iter_mut() {
+        let mut partitions = lock(&self.saved);
+        for (partition, saved) in partitions.iter_mut() {
             let applied = state.offset_at(state.applied(), *partition);
-            while saved
-                .pop_front_if(|(_, offset)| *offset < applied)
-                .is_some()
-            {}
-            age = saved.front().map_or(age, |(at, _)| age.max(now - *at));
+            while saved.pop_front_if(|it| it.offset < applied).is_some() {}
         }
-        age
+        let (firsts, now) = (
+            partitions.values().flat_map(VecDeque::front),
+            Instant::now(),
+        );
+        let Some(oldest) = firsts.min_by_key(|it| it.at) else {
+            return Duration::ZERO;
+        };
+        lock(&self.credit).advance(oldest.mark, now);
+        now - oldest.at
     }
 
     /// An offset that exists and is no earlier than that of the entry that was acknowledged with
@@ -103,7 +133,7 @@ impl Backlog {
             if let Ok(end) = ends.end(partition).await
                 && let Some(saved) = lock(&self.saved).get_mut(&partition)
             {
-                saved.retain(|(at, offset)| *at >= asked || *offset < end);
+                saved.retain(|it| it.at >= asked || it.offset < end);
             }
         };
         loop {
@@ -114,7 +144,7 @@ impl Backlog {
 
     /// The partitions in which an entry has waited for long.
     fn doubted(&self) -> Vec<u32> {
-        let is_old = |(at, _): &(Instant, u64)| at.elapsed() > DOUBTED_AFTER;
+        let is_old = |it: &Saved| it.at.elapsed() > DOUBTED_AFTER;
         (lock(&self.saved).iter())
             .filter(|(_, saved)| saved.front().is_some_and(is_old))
             .map(|(partition, _)| *partition)
@@ -137,10 +167,12 @@ impl Log for Backlog {
     }
 
     async fn append(&self, partition: Partition, bytes: Bytes) -> Result<Option<u64>, LogError> {
+        let mark = self.meter.mark();
         let outcome = self.log.append(partition, bytes).await;
         (self.is_full).store(matches!(outcome, Err(LogError::Full(_))), Relaxed);
         let offset = outcome?;
-        let saved = offset.map(|offset| (Instant::now(), offset));
+        let at = Instant::now();
+        let saved = offset.map(|offset| Saved { at, offset, mark });
         lock(&self.saved)
             .entry(partition.index)
             .or_default()

@@ -13,7 +13,7 @@ use skewproof_log::{Log, Partition};
 use skewproof_query::{DELETED, SqlError, Stream};
 use tokio::time::{sleep, timeout};
 
-use crate::{Client, halted};
+use crate::{Client, Via, halted};
 
 fn dropped() -> Refusal {
     Refusal::Unknown("the stream was dropped meanwhile".into())
@@ -32,7 +32,7 @@ pub struct Submitted {
 pub struct Posted {
     /// The records.
     pub request: Request,
-    only_deletes: bool,
+    pub(crate) only_deletes: bool,
 }
 
 impl From<Records> for Posted {
@@ -75,6 +75,26 @@ fn only_shrink(stream: &Stream, deletions: Deletions) -> bool {
     (stream.table.as_ref()).is_some_and(|it| it.is_ordered() || deletions == Deletions::OfRowsRead)
 }
 
+/// Why these records must be refused for the sake of their stream's views, if they must. A channel
+/// [waits for views that lag](Client::check_batch) before its records come here.
+pub(crate) fn stream_refusal(
+    state: &ControlState,
+    stream: &Stream,
+    only_deletes: bool,
+    deletions: Deletions,
+    via: Via,
+) -> Option<String> {
+    state.refusal(stream.id)?;
+    let mut relieved = state.clone();
+    if only_deletes && only_shrink(stream, deletions) {
+        relieved.backpressure = Arc::default();
+    }
+    if via == Via::Channel {
+        relieved.lagging = Arc::default();
+    }
+    relieved.refusal(stream.id)
+}
+
 impl Client {
     /// Where a producer's records for a stream fall among the input partitions.
     pub fn affinity(&self, stream: &Stream, producer: &Producer) -> u16 {
@@ -93,21 +113,28 @@ impl Client {
     /// The same for several requests of one producer for one stream. They enter the stream in this
     /// order, and in one version.
     pub async fn save_together(&self, requests: Vec<Records>) -> Result<Receipt, Refusal> {
-        let submitted = (self.submit_together(requests, Deletions::OfAnyKeys, false)).await?;
+        let submitted =
+            (self.submit_together(requests, Deletions::OfAnyKeys, Via::Request)).await?;
         self.settle(vec![submitted]).await.swap_remove(0)
     }
 
     /// The first half of [`Self::save`], which does not wait for the log.
     pub async fn submit(&self, records: Records) -> Result<Submitted, Refusal> {
-        self.submit_together(vec![records], Deletions::OfAnyKeys, false)
+        self.submit_together(vec![records], Deletions::OfAnyKeys, Via::Request)
             .await
     }
 
     /// Refuses at once records that would now be refused anyway, so that overload costs no marker.
-    pub fn check_room(&self, stream: &Stream, posted: &Posted) -> Result<(), Refusal> {
+    pub fn check_room(&self, stream: &Stream, posted: &Posted, via: Via) -> Result<(), Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
-        let why = self.refusal(&state, stream, posted.only_deletes, Deletions::OfAnyKeys);
+        let why = self.refusal(
+            &state,
+            stream,
+            posted.only_deletes,
+            Deletions::OfAnyKeys,
+            via,
+        );
         (why.map(Refusal::Overloaded).map_or(Ok(()), Err))
             .inspect_err(|refusal| self.count_records(posted.request.count(), Some(refusal)))
     }
@@ -122,18 +149,14 @@ impl Client {
     }
 
     /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
-    /// are sent `in_turn` to a table where the last record wins do not overtake each other.
-    pub async fn submit_confirmed(
-        &self,
-        records: Posted,
-        in_turn: bool,
-    ) -> Result<Submitted, Refusal> {
+    /// come by a channel to a table where the last record wins do not overtake each other.
+    pub async fn submit_confirmed(&self, records: Posted, via: Via) -> Result<Submitted, Refusal> {
         if let Some(commits) = self.unfinished_in(records.request.stream) {
             Box::pin(commits.until_ended(self))
                 .await
                 .map_err(|it| Refusal::Overloaded(it.message))?;
         }
-        let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, in_turn);
+        let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, via);
         Ok(Submitted {
             is_confirmed: true,
             ..submitted.await?
@@ -145,7 +168,7 @@ impl Client {
         &self,
         requests: Vec<impl Into<Posted>>,
         deletions: Deletions,
-        in_turn: bool,
+        via: Via,
     ) -> Result<Submitted, Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
@@ -170,22 +193,31 @@ impl Client {
             let why = format!("the records do not fit the columns of \"{}\"", known.name);
             return Err(Refusal::Unknown(why));
         }
-        let in_turn = in_turn && known.table.as_ref().is_some_and(|it| it.is_ordered());
+        let is_ordered = known.table.as_ref().is_some_and(|it| it.is_ordered());
         check_writer(&state, known, first.producer())?;
         let partitions = match state.input_partitions() {
             Some(count) => count,
             None => self.input_partitions().await?,
         };
         let partition = home_of(&state, known, first.producer(), partitions);
-        let refusal = self.refusal(&state, known, only_deletes_in(stream), deletions);
+        let refusal = self.refusal(&state, known, only_deletes_in(stream), deletions, via);
         let refusal = refusal.or_else(|| {
             let origins = origins.filter(|it| requests().any(|own| own.stream == it.id))?;
-            self.refusal(&state, origins, only_deletes_in(origins.id), deletions)
+            self.refusal(&state, origins, only_deletes_in(origins.id), deletions, via)
         });
         let requests = Vec::from_iter(posted.into_iter().map(|it| it.request));
-        let saving = match refusal {
-            Some(why) => Err(Refusal::Overloaded(why)),
-            None => self.0.appender.submit(partition, requests, in_turn),
+        let saving = match (refusal, via) {
+            (Some(why), _) => Err(Refusal::Overloaded(why)),
+            (None, Via::Channel) => {
+                (self.0.appender.patient()).submit(partition, requests, is_ordered)
+            }
+            (None, Via::Request) => {
+                self.0
+                    .backlog
+                    .meter
+                    .add(via, requests.iter().map(|it| it.bytes).sum());
+                self.0.appender.submit(partition, requests, false)
+            }
         };
         Ok(Submitted {
             stream,
@@ -250,16 +282,12 @@ impl Client {
         stream: &Stream,
         only_deletes: bool,
         deletions: Deletions,
+        via: Via,
     ) -> Option<String> {
-        let mut why = state.refusal(stream.id);
-        if why.is_some() && only_deletes && only_shrink(stream, deletions) {
-            let mut with_room = state.clone();
-            with_room.backpressure = Arc::default();
-            why = with_room.refusal(stream.id);
-        }
+        let why = stream_refusal(state, stream, only_deletes, deletions, via);
         // Pages matter most under overload, and each sink waits for one record before it sends the next.
         let is_exempt = || crate::sinks::outbox::is_outbox(state, stream);
-        why.or_else(|| self.overload(state).filter(|_| !is_exempt()))
+        why.or_else(|| self.overload(state, via).filter(|_| !is_exempt()))
     }
 
     /// The number of input partitions. A new cluster has none until a coordinator has led it.
@@ -280,12 +308,6 @@ impl Client {
         let mut report = self.0.endpoint.report();
         let admission = report.admission.get_or_insert_default();
         (admission.lag_seconds, admission.is_log_full) = (lag, self.0.backlog.is_full());
-    }
-
-    /// Why all input must be refused, if it must. Views that have been left behind do not count.
-    pub(super) fn overload(&self, state: &ControlState) -> Option<String> {
-        let lag = self.0.backlog.excessive_age(state)?.as_secs_f64();
-        Some(format!("the views are {lag:.1} s behind the input"))
     }
 
     /// The producer of the records that come to this gateway without numbers.

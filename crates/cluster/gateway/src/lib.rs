@@ -24,6 +24,7 @@ mod backoff;
 mod batches;
 mod connections;
 mod copies;
+mod credit;
 mod defining;
 mod dropping;
 mod duplicates;
@@ -35,6 +36,7 @@ mod ingest;
 mod lag;
 mod lanes;
 mod memory;
+mod overload;
 mod pins;
 mod pools;
 mod producers;
@@ -55,8 +57,10 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use credit::Via;
 use futures::future::{BoxFuture, FutureExt};
 pub use ingest::{Posted, Submitted};
+pub use overload::Carried;
 use skewproof_control::{Command, ControlState, Version, timing};
 pub use skewproof_control::{Owner, Reads};
 use skewproof_follower::{Control, Follower};
@@ -586,7 +590,9 @@ impl Client {
         } else {
             let full = state.backpressure.values().next().cloned();
             let stuck = || is_undelivered.then(|| "versions are not reaching the workers".into());
-            let why = full.or_else(|| self.overload(&state)).or_else(stuck);
+            let why = full
+                .or_else(|| self.overload(&state, Via::Request))
+                .or_else(stuck);
             why.map_or(Ok(()), Err)
         }
     }

@@ -21,7 +21,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use skewproof_gateway::{Client, Posted};
+use skewproof_gateway::{Client, Posted, Via};
 use skewproof_input::{
     DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
 };
@@ -180,6 +180,7 @@ impl Ingest {
     }
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
+        self.client.outlast_brief_overload().await;
         let body = self
             .bodies
             .read(self.user_name(&head), head.expects_continue, body)
@@ -190,7 +191,7 @@ impl Ingest {
         let is_real = head.parameters.as_ref().is_ok_and(|it| !it.dry_run);
         if let count @ 1.. = records.request.count() {
             if is_real {
-                self.client.check_room(&stream, &records)?;
+                self.client.check_room(&stream, &records, Via::Request)?;
             }
             self.client.confirm_names(count).await?;
             if self.is_outdated(&stream) {
@@ -208,7 +209,7 @@ impl Ingest {
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, records.request.producer()));
         if count > 0 && is_real {
-            let submitted = self.client.submit_confirmed(records, false).await?;
+            let submitted = self.client.submit_confirmed(records, Via::Request).await?;
             let receipt = self.client.settle(vec![submitted]).await.swap_remove(0)?;
             // A request that only waits must not use up the room for other requests' bodies.
             drop(body);

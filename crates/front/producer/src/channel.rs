@@ -69,6 +69,7 @@ struct Answered {
     failed: Vec<Failure>,
     #[serde(default)]
     affinity: HashMap<String, u16>,
+    slowed: Option<String>,
 }
 
 #[derive(Deserialize)]
@@ -171,7 +172,10 @@ impl Shared {
     fn open(&self, index: usize) -> Result<mpsc::UnboundedSender<Sent>, Error> {
         let link = self.gateways.link(index).clone();
         let (sender, queue) = mpsc::unbounded_channel();
-        let connection = Arc::new(Connection(Mutex::new((queue, VecDeque::new()))));
+        let connection = Arc::new(Connection(
+            Mutex::new((queue, VecDeque::new())),
+            Mutex::new(Instant::now()),
+        ));
         let its = connection.clone();
         let body = futures::stream::poll_fn(move |context| {
             let (queue, waiters) = &mut *lock(&its.0);
@@ -220,8 +224,12 @@ fn labelled(stream: &str, sequence: u64, body: &[u8]) -> Result<Bytes, Error> {
     Ok([&label[..], b"\n", body].concat().into())
 }
 
-/// The batches that are yet to be written to a connection, and those that wait for their answers.
-struct Connection(Mutex<(mpsc::UnboundedReceiver<Sent>, VecDeque<Waiter>)>);
+/// The batches that are yet to be written to a connection, and those that wait for their answers. Then when
+/// the gateway last said anything on it.
+struct Connection(
+    Mutex<(mpsc::UnboundedReceiver<Sent>, VecDeque<Waiter>)>,
+    Mutex<Instant>,
+);
 
 impl Connection {
     /// Hands out answers until the connection fails. Returns an outcome if the channel itself is refused.
@@ -245,6 +253,8 @@ impl Connection {
             while let Some(end) = text.iter().position(|it| *it == b'\n') {
                 let line: Answered = serde_json::from_slice(text.drain(..=end).as_slice())?;
                 link.note_answer(line.failed.iter().all(|it| it.status < 500));
+                *lock(&self.1) = Instant::now();
+                lock(&link.pace).hear(line.slowed.is_some(), Instant::now());
                 affinities.extend(line.affinity);
                 let mut failed = line.failed.into_iter().peekable();
                 for number in std::mem::replace(&mut answered, line.answered)..line.answered {
@@ -265,10 +275,11 @@ impl Connection {
         Err(io::ErrorKind::UnexpectedEof.into())
     }
 
-    /// Returns once a batch has waited too long for its answer.
+    /// Returns once a batch has waited too long for its answer, in which the gateway has said nothing.
     async fn overdue(&self) {
         loop {
-            let oldest = lock(&self.0).1.front().map(|it| it.since.elapsed());
+            let heard = *lock(&self.1);
+            let oldest = (lock(&self.0).1.front()).map(|it| it.since.max(heard).elapsed());
             match ANSWER_TIMEOUT.checked_sub(oldest.unwrap_or_default()) {
                 Some(left) if !left.is_zero() => sleep(left).await,
                 _ => return,

@@ -60,6 +60,9 @@ pub async fn race<T, F: Future<Output = Attempt<T>>>(
             () = sleep(pause) => pause = HEDGE_AFTER,
         }
         let now = Instant::now();
+        if lock(&links[first].pace).has_slowed(due - delay, delay, now) {
+            continue;
+        }
         let others = (0..links.len()).filter(|it| !tried.contains(it) && !links[*it].is_in_doubt());
         let quickest = others
             .map(|it| (lock(&links[it].pace).expected_wait(now), it))

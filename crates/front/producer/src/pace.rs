@@ -10,6 +10,8 @@ use tokio::time::Instant;
 
 /// How long an answer's time says anything about the next.
 const USUAL_KEPT_FOR: Duration = Duration::from_secs(10);
+/// A gateway that slows a channel says so several times within this, beyond its interval between answers.
+const SLOWED_FOR: Duration = Duration::from_millis(750);
 const FIRST_AVOIDANCE: Duration = Duration::from_secs(1);
 const MAX_AVOIDANCE: Duration = Duration::from_secs(64);
 /// The doubling is forgotten this long after an avoidance has ended.
@@ -24,6 +26,8 @@ pub struct Pace {
     usual: Option<(Duration, Instant)>,
     /// Until when it is, or last was, avoided, and for how long.
     avoided: Option<(Instant, Duration)>,
+    /// When it last said that the whole cluster is behind, and when it last said anything since.
+    slowed: Option<(Instant, Instant)>,
 }
 
 pub type Ticket = (Instant, u64);
@@ -52,6 +56,19 @@ impl Pace {
     pub fn expected_wait(&self, now: Instant) -> Duration {
         let oldest = self.waiting.first().map(|(due, _)| now - *due);
         oldest.max(self.usual(now)).unwrap_or_default()
+    }
+
+    /// Notes a line of an answer on a channel.
+    pub fn hear(&mut self, is_slowed: bool, now: Instant) {
+        let slowed_at = is_slowed.then_some(now).or(self.slowed.map(|it| it.0));
+        self.slowed = slowed_at.map(|at| (at, now));
+    }
+
+    /// Whether a batch that was sent at `sent` is late for the whole cluster's sake, at a gateway that still
+    /// answers once in `delay`.
+    pub fn has_slowed(&self, sent: Instant, delay: Duration, now: Instant) -> bool {
+        let within = SLOWED_FOR + delay;
+        (self.slowed).is_some_and(|(slowed, heard)| sent < slowed + within && now < heard + within)
     }
 
     pub fn is_avoided(&self, now: Instant) -> bool {
@@ -94,6 +111,22 @@ mod tests {
             [1, 2, 4, 8, 16, 32, 64, 64]
         );
         assert_eq!(lose_after(AVOIDANCE_MEMORY), 1);
+    }
+
+    #[test]
+    fn a_slowed_batch_stays_with_its_gateway_for_as_long_as_that_speaks() {
+        let (mut pace, start) = (Pace::default(), Instant::now());
+        let stays = |pace: &Pace, sent, now| {
+            pace.has_slowed(start + SECOND * sent, Duration::ZERO, start + SECOND * now)
+        };
+        pace.hear(false, start);
+        assert!(!stays(&pace, 0, 0));
+        pace.hear(true, start + SECOND);
+        assert!(stays(&pace, 0, 1));
+        assert!(!stays(&pace, 0, 2), "the gateway has fallen silent");
+        pace.hear(false, start + 9 * SECOND);
+        assert!(stays(&pace, 0, 9), "it is working through its queue");
+        assert!(!stays(&pace, 8, 9), "the overload was over by then");
     }
 
     #[test]

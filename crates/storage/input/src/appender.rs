@@ -25,6 +25,8 @@ use crate::{
 
 /// The records that may be waiting or on their way, over all partitions.
 const MAX_HELD_BYTES: usize = 256 << 20;
+/// Beyond this much, input that can wait elsewhere should. The rest is for what is already on its way.
+const CROWDED_BYTES: usize = 96 << 20;
 /// What a request costs besides its values, so that tiny ones are bounded too.
 const REQUEST_OVERHEAD_BYTES: usize = 2048;
 /// An entry is full once it holds this many bytes before compression, or half of what the log accepts.
@@ -77,12 +79,15 @@ pub struct Appender {
     /// For the requests that are an entry by themselves, each with its partition.
     alone: mpsc::UnboundedSender<(u32, Waiting)>,
     room: Arc<Semaphore>,
+    /// Whether this handle's requests may queue for longer than [`MAX_WAIT`].
+    is_patient: bool,
 }
 
 struct Waiting {
     /// They go in one entry.
     records: Vec<Request>,
-    since: Instant,
+    /// When it is refused, if it is still queueing.
+    deadline: Option<Instant>,
     ticket: Ticket,
 }
 
@@ -131,11 +136,26 @@ impl Appender {
                 queues: queues.into(),
                 alone,
                 room,
+                is_patient: false,
             },
             async move {
                 tokio::join!(biased; join_all(writers), write_alone(log, stages, stamp));
             },
         )
+    }
+
+    /// A handle whose requests are not refused for having queued long. Its user must hold back while
+    /// the appender [is crowded](Self::is_crowded).
+    pub fn patient(&self) -> Self {
+        Self {
+            is_patient: true,
+            ..self.clone()
+        }
+    }
+
+    /// Whether much is waiting for the log.
+    pub fn is_crowded(&self) -> bool {
+        self.room.available_permits() < MAX_HELD_BYTES - CROWDED_BYTES
     }
 
     /// Returns once the records are durable. Dropping the future leaves the outcome unknown.
@@ -190,7 +210,7 @@ impl Appender {
         let (answer, outcome) = oneshot::channel();
         let waiting = Waiting {
             records,
-            since: Instant::now(),
+            deadline: (!self.is_patient).then(|| Instant::now() + MAX_WAIT),
             ticket: Ticket {
                 answer,
                 room,
@@ -303,7 +323,7 @@ async fn gather(
         }
         let now = Instant::now();
         while let Some(mut waiting) = next {
-            if now - waiting.since > MAX_WAIT {
+            if waiting.deadline.is_some_and(|it| now > it) {
                 waiting.ticket.answer(Err(behind()), None);
             } else {
                 bytes += waiting.ticket.room.num_permits();

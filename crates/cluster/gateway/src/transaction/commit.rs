@@ -157,6 +157,7 @@ impl Changes {
                         stream,
                         batches.iter().all(only_deletes),
                         Deletions::OfRowsRead,
+                        crate::Via::Request,
                     )
                 };
                 refusal = refusal.or_else(why);

@@ -166,6 +166,7 @@ impl Part {
             stream,
             self.batches.iter().all(only_deletes),
             Deletions::OfRowsRead,
+            crate::Via::Request,
         ) {
             return Err(Refusal::Overloaded(why));
         }

@@ -198,7 +198,8 @@ impl Changes {
         in_line: InLine,
     ) -> Result<(Receipt, Underway), Refusal> {
         let client = &self.0.client;
-        let mut submitted = (client.submit_together(records, Deletions::OfRowsRead, false)).await?;
+        let mut submitted =
+            (client.submit_together(records, Deletions::OfRowsRead, crate::Via::Request)).await?;
         let (ending, follower) = (submitted.saving.follow(), client.clone());
         let ((has_ended, end), stream) = (watch::channel(()), Some(submitted.stream));
         tokio::spawn(async move {

@@ -3,9 +3,12 @@
 //! Each batch is checked and saved exactly as a request of its own would be. What they share is the
 //! connection's reads, the markers in the control log that confirm their names, and the answer, which
 //! covers all the batches that came before it. A batch is handed to the log as soon as a marker has followed it.
+//!
+//! Under overload a batch is not read until there is credit for it, so TCP holds back its sender.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,14 +20,14 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join};
 use serde::{Deserialize, Serialize};
-use skewproof_gateway::{Posted, Submitted};
+use skewproof_gateway::{Carried, Posted, Submitted, Via};
 use skewproof_query::Stream;
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
 use super::{Head, Ingest, Parameters, check_producer, check_right};
-use crate::body::Portions;
+use crate::body::{MAX_BODY_BYTES, Portions};
 use crate::{Reading, Rejection, guard};
 
 pub const PATH: &str = "/v1/channel";
@@ -33,6 +36,8 @@ const MAX_ANSWER_INTERVAL_MS: u64 = 1000;
 const MAX_UNANSWERED: usize = 1024;
 /// A channel is closed if its sender leaves its answers unread for this long.
 const UNREAD_LIMIT: Duration = Duration::from_secs(30);
+/// A channel that is not being read is told why this often. Producers hedge after 250 ms.
+const SLOWED_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 
 /// The line before a batch's body.
 #[derive(Deserialize)]
@@ -76,6 +81,9 @@ struct Answer {
     failed: Vec<Failure>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     affinity: BTreeMap<String, u16>,
+    /// Why the channel is being read slowly, if every gateway's are.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    slowed: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -121,17 +129,19 @@ impl Ingest {
                     .ok()
                     .and_then(|it| it.answer_every_ms);
                 let (batches, unanswered) = mpsc::channel(MAX_UNANSWERED);
+                // The reasons for which the channel is not being read. If one is still to be sent, that will do.
+                let (held, notices) = mpsc::channel(1);
                 let reading = async {
                     // Each holds a place in `batches`, which bounds them.
                     let (arrivals, arrived) = mpsc::unbounded_channel();
-                    let reading = self.read_batches(head, portions, batches, arrivals);
+                    let reading = self.read_batches(head, portions, batches, arrivals, &held);
                     join(reading, self.submit_batches(arrived)).await;
                     std::future::pending().await
                 };
                 tokio::select! {
                     biased;
                     () = reading => {}
-                    () = self.answer_batches(interval, unanswered, answers) => {}
+                    () = self.answer_batches(interval, unanswered, answers, notices) => {}
                 }
             });
             let lines = futures::stream::poll_fn(move |context| {
@@ -180,12 +190,16 @@ impl Ingest {
         mut portions: Portions,
         batches: mpsc::Sender<Result<Taken, Rejection>>,
         arrivals: mpsc::UnboundedSender<Arrival>,
+        held: &mpsc::Sender<String>,
     ) {
+        let mut carried = Carried::default();
         while portions.has_more().await {
             let Ok(place) = batches.clone().reserve_owned().await else {
                 return;
             };
-            let batch = self.read_batch(&mut head, &mut portions).await;
+            let batch = self
+                .read_batch(&mut head, &mut portions, &mut carried, held)
+                .await;
             if arrivals.send((batch, place)).is_err() {
                 return;
             }
@@ -216,11 +230,19 @@ impl Ingest {
         &self,
         head: &mut Head,
         portions: &mut Portions,
+        carried: &mut Carried,
+        held: &mpsc::Sender<String>,
     ) -> Result<Decoded, Rejection> {
         let label: Label = serde_json::from_slice(&portions.line().await?).map_err(|error| {
             let expected = r#"expected a line such as {"stream":"s","sequence":0,"bytes":12}"#;
             portions.abandon(Rejection::invalid(format!("{expected} ({error})")))
         })?;
+        let mut credit = pin!(self.client.until_credit(label.bytes.min(MAX_BODY_BYTES)));
+        while timeout(SLOWED_NOTICE_INTERVAL, &mut credit).await.is_err() {
+            if let Some(why) = self.client.slowdown() {
+                let _ = held.try_send(why);
+            }
+        }
         let body = self
             .bodies
             .read_portion(self.user_name(head), portions, label.bytes)
@@ -237,8 +259,11 @@ impl Ingest {
             parameters.sequence = label.sequence;
         }
         let (stream, records) = self.resolve(head, Ok(&body.bytes)).await?;
-        if records.request.count() > 0 {
-            self.client.check_room(&stream, &records)?;
+        while records.request.count() > 0
+            && let Some(why) = self.client.check_batch(carried, &stream, &records)?
+        {
+            let _ = held.try_send(why);
+            sleep(SLOWED_NOTICE_INTERVAL).await;
         }
         Ok(Decoded {
             head: head.clone(),
@@ -260,7 +285,7 @@ impl Ingest {
         let affinity = (!streams.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
         let submitted = match records.request.count() {
             0 => None,
-            _ => Some(self.client.submit_confirmed(records, true).await?),
+            _ => Some(self.client.submit_confirmed(records, Via::Channel).await?),
         };
         streams.insert(stream.id);
         Ok(Taken {
@@ -275,17 +300,27 @@ impl Ingest {
         interval_ms: Option<u64>,
         mut unanswered: mpsc::Receiver<Result<Taken, Rejection>>,
         answers: mpsc::Sender<Bytes>,
+        mut notices: mpsc::Receiver<String>,
     ) {
         let mut answered = 0;
-        while let Some(first) = unanswered.recv().await {
+        loop {
+            let (first, notice) = tokio::select! {
+                biased;
+                first = unanswered.recv() => match first {
+                    None => return,
+                    first => (first, None),
+                },
+                Some(why) = notices.recv() => (None, Some(why)),
+            };
             // All channels with one interval answer at the same moments, and so share their markers.
             if let Some(ms) = interval_ms.filter(|ms| *ms > 0 && !unanswered.is_closed()) {
                 let past = self.started.elapsed().as_millis() as u64 % ms;
                 sleep(Duration::from_millis(ms - past)).await;
             }
-            let mut batches = vec![first];
+            let mut batches = Vec::from_iter(first);
             batches.extend(std::iter::from_fn(|| unanswered.try_recv().ok()));
-            let answer = self.answer(answered, batches).await;
+            let mut answer = self.answer(answered, batches).await;
+            answer.slowed = notice.or_else(|| self.client.slowdown());
             answered = answer.answered;
             let mut line = serde_json::to_vec(&answer).expect("an answer is plain JSON");
             line.push(b'\n');

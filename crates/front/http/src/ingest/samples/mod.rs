@@ -20,6 +20,7 @@ use axum::http::{Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::percent_decode_str;
 use prost::encoding::{bytes, int64, string};
+use skewproof_gateway::Via;
 use skewproof_input::Records;
 use skewproof_query::{Catalog, Stream, Type};
 use skewproof_security::{Action, User};
@@ -241,8 +242,8 @@ impl Ingest {
                     .map_err(Rejection::invalid)?,
             };
             let records = records.into();
-            self.client.check_room(&stream, &records)?;
-            let submitted = self.client.submit_confirmed(records, false).await?;
+            self.client.check_room(&stream, &records, Via::Request)?;
+            let submitted = self.client.submit_confirmed(records, Via::Request).await?;
             self.client.settle(vec![submitted]).await.swap_remove(0)?;
         }
         Ok((refused, why))

@@ -1,0 +1,142 @@
+//! How much the channels of one gateway may send while the views are behind. See journal/overload.md.
+//!
+//! Their *credit* is what the cluster has applied of this gateway's input in the last
+//! [`timing::INGEST_CREDIT_HORIZON`]. So about that much work waits in the log, which keeps the workers
+//! busy, and the rest waits at its producers. Credit decides only when a batch is read.
+
+use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use skewproof_control::timing;
+use tokio::time::Instant;
+
+/// The way by which records come.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Via {
+    /// A request or a statement, which overload can only refuse.
+    Request,
+    /// A channel, whose batches have [waited for credit](crate::Client::until_credit).
+    Channel,
+}
+
+/// The bytes that a gateway has let in since it started.
+#[derive(Default)]
+pub struct Meter {
+    all: AtomicU64,
+    of_channels: AtomicU64,
+}
+
+/// What a [`Meter`] said at some moment.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct Mark {
+    all: u64,
+    of_channels: u64,
+}
+
+impl Meter {
+    pub fn add(&self, via: Via, bytes: usize) {
+        self.all.fetch_add(bytes as u64, Relaxed);
+        if via == Via::Channel {
+            self.of_channels.fetch_add(bytes as u64, Relaxed);
+        }
+    }
+
+    pub fn mark(&self) -> Mark {
+        Mark {
+            all: self.all.load(Relaxed),
+            of_channels: self.of_channels.load(Relaxed),
+        }
+    }
+}
+
+/// How far the input had been applied at each recent moment, oldest first.
+///
+/// It ages only when something is applied, so a stall leaves the credit as it was.
+#[derive(Default)]
+pub struct Credit(VecDeque<(Instant, Mark)>);
+
+impl Credit {
+    /// Notes that what was let in before `mark` has been applied.
+    pub fn advance(&mut self, mark: Mark, now: Instant) {
+        if self.0.back().is_none_or(|(_, last)| last.all < mark.all) {
+            self.0.push_back((now, mark));
+            let is_old = |(at, _): &(Instant, Mark)| *at + timing::INGEST_CREDIT_HORIZON <= now;
+            while self.0.get(1).is_some_and(is_old) {
+                self.0.pop_front();
+            }
+        }
+    }
+
+    /// Whether channels may send more, now that the meter is at `mark`. Other input is not charged to
+    /// them, so a flood of requests cannot shut them out.
+    pub fn has_room(&self, mark: Mark) -> bool {
+        let ends = self.0.front().zip(self.0.back());
+        ends.is_none_or(|((_, first), (_, last))| {
+            mark.of_channels.saturating_sub(last.of_channels) <= last.all - first.all
+        })
+    }
+
+    /// How long ago something was last applied.
+    pub fn standstill(&self, now: Instant) -> Duration {
+        self.0.back().map_or(Duration::ZERO, |(at, _)| now - *at)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TICK: Duration = Duration::from_millis(100);
+    const BATCH: usize = 10;
+
+    /// Runs channels that always have more to send, beside `requests` batches a tick, against workers that
+    /// apply `capacity` batches in each. Returns the channels' batches applied and the backlog, at each tick.
+    fn flood(capacity: impl Fn(u32) -> usize, requests: usize) -> Vec<(usize, usize)> {
+        let (meter, mut credit, start) = (Meter::default(), Credit::default(), Instant::now());
+        let mut log = VecDeque::new();
+        credit.advance(meter.mark(), start);
+        let tick = |tick| {
+            let count = capacity(tick).min(log.len());
+            let applied = Vec::from_iter(log.drain(..count));
+            if let Some((_, mark)) = applied.last() {
+                credit.advance(*mark, start + TICK * tick);
+            }
+            let mut let_in = |via| {
+                meter.add(via, BATCH);
+                log.push_back((via, meter.mark()));
+            };
+            (0..requests).for_each(|_| let_in(Via::Request));
+            while credit.has_room(meter.mark()) {
+                let_in(Via::Channel);
+            }
+            let of_channels = applied.iter().filter(|(via, _)| *via == Via::Channel);
+            (of_channels.count(), log.len())
+        };
+        (0..300).map(tick).collect()
+    }
+
+    #[test]
+    fn the_workers_stay_busy_and_the_backlog_follows_their_speed() {
+        let ticks = flood(|tick| if tick < 100 { 100 } else { 10 }, 0);
+        for (settled, capacity) in [(40..100, 100), (290..300, 10)] {
+            for (applied, backlog) in &ticks[settled] {
+                assert_eq!(*applied, capacity);
+                assert!(*backlog <= 22 * capacity, "{backlog} batches wait");
+            }
+        }
+    }
+
+    #[test]
+    fn the_workers_are_busy_again_as_soon_as_a_stall_ends() {
+        let ticks = flood(|tick| 100 * usize::from(!(100..200).contains(&tick)), 0);
+        assert!(ticks[200..].iter().all(|(applied, _)| *applied == 100));
+    }
+
+    #[test]
+    fn a_flood_of_requests_leaves_channels_a_share() {
+        let ticks = flood(|_| 100, 90);
+        let applied: usize = ticks[200..].iter().map(|(applied, _)| applied).sum();
+        assert!(applied > 100 * 10, "{applied} batches in a hundred ticks");
+    }
+}
