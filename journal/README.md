@@ -179,7 +179,9 @@ These twelve explain most of the design. Read them in this order.
 - [A recovery that keeps its progress](resumable-recovery.md): takeovers, parallel reads of a checkpoint, and a broker with a slow disk.
 - [Second copies](replicas.md): how a slow copy is left behind, and one copy against two at full size.
 - [Standby routers](standby-routers.md): leaving a sick router or leader behind in half a second, and what that costs.
+- [Overload](overload.md): slowing producers by credit, instead of refusing what has already arrived.
 - [Sick brokers](sick-brokers.md): dropping one that is slow, lossy or flapping.
+- [Slow workers, and busy hosts](slow-workers.md): telling a sick machine from a hot key or an overload.
 - [Planned stops](planned-stops.md): handing over on SIGTERM, and health checks for every role.
 - [Clients that go around a sick gateway](hedging-clients.md): hedged batches, and subscribers that move.
 

@@ -175,6 +175,7 @@ impl Decider {
             }
         }
         let Some(term) = self.term() else {
+            self.liveness.slow_workers = Default::default();
             // A standby may take over while a view is being built again, and cannot be measured.
             if review && self.views.drains.are_under_way(&self.state.layout) {
                 self.views.drains.review(&self.state, &self.liveness);
@@ -296,16 +297,17 @@ impl Decider {
         // also counts as inactive while it has no workers and this coordinator can hear some.
         let last_active = self.last.decision.min(self.last.had_workers);
         let has_left = leader.is_some_and(|old| self.liveness.has_left(old));
-        let patience = timing::TAKEOVER_AFTER_SILENCE.max(self.liveness.starved_silence());
-        let patience = timing::with_grace(patience);
+        let excuse = self.liveness.excusable_delay();
+        let patience = timing::with_grace(timing::TAKEOVER_AFTER_SILENCE.max(excuse));
         let is_silent =
             |old| self.liveness.heard(old).is_some() && self.liveness.silence(old) > patience;
         let time_limit = if has_left {
             timing::TAKEOVER_AFTER_HANGUP
         } else if leader.is_some_and(is_silent) {
-            patience.min(timing::with_grace(timing::TAKEOVER_AFTER))
+            patience
         } else {
-            timing::with_grace(timing::TAKEOVER_AFTER)
+            // A decision needs the leader, the log and this node each to run in turn.
+            timing::with_grace(timing::TAKEOVER_AFTER + excuse)
         };
         let abandoned = self.liveness.now >= last_active + time_limit
             && self.liveness.available(Role::Router).next().is_some();
@@ -329,6 +331,9 @@ impl Decider {
     /// The changes from one periodic review. All other decisions depend on the membership, so a
     /// change of membership is logged first and alone.
     fn review(&mut self) -> Vec<Change> {
+        let mut slow = std::mem::take(&mut self.liveness.slow_workers);
+        slow.review(&self.state, &self.liveness);
+        self.liveness.slow_workers = slow;
         let (state, liveness) = (&self.state, &self.liveness);
         let evictions = histories::evictions(state, liveness);
         if !evictions.is_empty() {

@@ -31,8 +31,10 @@ use skewproof_control::{ControlState, Member, Node, Role, Version, ViewId, Worke
 use skewproof_net::{Heartbeat, NodeReport, Usage};
 
 use crate::gone::Roll;
+use crate::jitter::Jitter;
 use crate::links::Links;
 use crate::node_map::NodeMap;
+use crate::slow_workers::SlowWorkers;
 use crate::starvation::Starvation;
 use crate::store_access::StoreAccess;
 
@@ -45,12 +47,14 @@ pub struct Liveness {
     pub now: Duration,
     pub links: Links,
     pub store_access: StoreAccess,
+    pub slow_workers: SlowWorkers,
     heard: NodeMap<Heard>,
     most_are_silent: bool,
     /// A long silence from which a worker recently came back, plus a margin, and the time until
     /// which it raises the threshold for suspicion.
     tolerated: Option<(Duration, Duration)>,
     starvation: Starvation,
+    jitter: Jitter,
     /// Until when unanswered probes are blamed on the workers, most of whose threads were held up.
     probes_excused_until: Duration,
     /// The newest version, and when it was first seen.
@@ -89,10 +93,13 @@ impl Liveness {
                 report,
             },
         ) = (self.now, heartbeat);
-        if node.role == Role::Worker && node.thread() == 0 && self.heard.contains_key(&node) {
+        if node.thread() == 0 && self.heard.contains_key(&node) {
             let silence = self.silence(&node);
-            self.note_survived_silence(silence);
-            self.starvation.hear(now, node.incarnation, silence);
+            self.jitter.hear(now, node.incarnation, silence);
+            if node.role == Role::Worker {
+                self.note_survived_silence(silence);
+                self.starvation.hear(now, node.incarnation, silence);
+            }
         }
         if (self.report(&node)).is_some_and(|old| report.failed_reads > old.failed_reads) {
             (self.store_access).note_failure(&node, &report.read_error, report.lacks_marker, now);
@@ -141,6 +148,11 @@ impl Liveness {
         self.starvation.dead_after().unwrap_or_default() * 2 / 3
     }
 
+    /// How long a healthy node of any role may be held up, as things are on most hosts.
+    pub fn excusable_delay(&self) -> Duration {
+        self.starved_silence().max(self.jitter.excuse())
+    }
+
     fn dead_after(&self) -> Duration {
         timing::with_grace(match self.most_are_silent {
             true => timing::ALL_DEAD_AFTER,
@@ -181,6 +193,7 @@ impl Liveness {
             .count();
         self.most_are_silent = silent > 1 && silent * 2 > members.len();
         self.starvation.review(now);
+        self.jitter.review(now);
         self.excuse_outage(state.head());
         let mut roll = std::mem::take(&mut self.roll);
         roll.call(state, self);
@@ -336,6 +349,8 @@ impl Liveness {
             "it closed its connection, and opened no other".into()
         } else if self.has_lost_segments(node) {
             "its disk lost rows that had been frozen".into()
+        } else if self.slow_workers.is_sick(node) && self.is_on_time(node) {
+            "it was far slower than the other workers".into()
         } else if self.is_dead(node) || !self.is_quarantined(node) {
             format!("no heartbeat for {} ms", self.silence(node).as_millis())
         } else if self.links.leave_out(node) {

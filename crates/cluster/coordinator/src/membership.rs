@@ -10,8 +10,13 @@ use crate::suspects::Suspects;
 
 /// The changes that bring the members of `layout` in line with who is alive.
 pub fn changes(layout: &Layout, liveness: &Liveness) -> Vec<Change> {
-    let replaced = Suspects::new(layout, liveness).replaced(layout);
-    let is_fit = |node| liveness.is_fit(node) && !liveness.has_lost_segments(node);
+    let (suspects, slow) = (Suspects::new(layout, liveness), &liveness.slow_workers);
+    let (replaced, are_needless) = (suspects.replaced(layout), suspects.are_needless(layout));
+    let is_fit = |node| {
+        liveness.is_fit(node)
+            && !liveness.has_lost_segments(node)
+            && !(are_needless && slow.is_sick(node))
+    };
     let unfit = layout
         .workers
         .iter()
@@ -31,7 +36,7 @@ pub fn changes(layout: &Layout, liveness: &Liveness) -> Vec<Change> {
     };
     let newcomers = liveness
         .staying(Role::Worker)
-        .filter(|node| listens(node) && !liveness.has_lost_segments(node))
+        .filter(|node| listens(node) && !liveness.has_lost_segments(node) && !slow.keeps_out(node))
         .filter(|node| taken.insert(&node.address));
     changes.extend(newcomers.cloned().map(Change::Admit));
     changes.extend(departures::changes(layout, liveness));

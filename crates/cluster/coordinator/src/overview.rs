@@ -145,6 +145,7 @@ pub fn condition(
         _ if liveness.is_quarantined(node) || liveness.links.blame(node) => "cut off",
         _ if report.is_leaving => "draining",
         Role::Worker => match report.member.and_then(|id| state.layout.workers.get(&id)) {
+            None if liveness.slow_workers.keeps_out(node) => "slow",
             None => "joining",
             Some(member) if !member.draining => "up",
             Some(_) if report.views.iter().any(|work| work.cells > 0) => "draining",

@@ -44,6 +44,12 @@ impl<'a> Room<'a> {
         self.views_to_spread(staying).is_some()
     }
 
+    /// The same, without building any view again.
+    pub fn suffices_as_it_is(&self, staying: &BTreeSet<&Node>) -> bool {
+        self.views_to_spread(staying)
+            .is_some_and(|it| it.is_empty())
+    }
+
     /// The views that must be built again to fit on these workers. `None` if they might not fit at all.
     fn views_to_spread(&self, staying: &BTreeSet<&Node>) -> Option<Vec<ViewId>> {
         // Such a view has yet to show its size.

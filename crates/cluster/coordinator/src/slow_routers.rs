@@ -4,32 +4,26 @@
 //! finds nobody slow when the log or the whole host stalls. Moving partitions adds to the work of others,
 //! so it does not help against overload. Four things keep it from being tried then: the standbys must be
 //! keeping up with their own partitions, a router that is using most of a core is busy and not sick, few
-//! are left behind at a time, and the patience doubles whenever the blame passes to another router.
+//! are left behind at a time, and the patience grows if the blame moves (`probation.rs`) or hosts are busy (`jitter.rs`).
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{ControlState, Node, Version, timing};
 
 use crate::liveness::Liveness;
+use crate::probation::Probations;
 use crate::routers::warm_through;
 
 /// A router that uses this much of a core would be no faster elsewhere.
 const BUSY_FRACTION: f64 = 0.7;
 /// One router may be on probation, or one in this many.
 const ROUTERS_FOR_EACH_LEFT: usize = 4;
-const MAX_DOUBLINGS: u32 = 5;
 
 #[derive(Default)]
 pub struct SlowRouters {
     behind: BTreeMap<Node, Behind>,
-    /// By name, so that a restart does not wipe the record.
-    probations: BTreeMap<Arc<str>, Probation>,
-    /// How often the patience has been doubled, and when and on whom the blame last fell.
-    doublings: u32,
-    last: Option<(Duration, Arc<str>)>,
-    now: Duration,
+    probations: Probations,
 }
 
 /// A version that a router has not routed, as things stood when its standbys were first seen to have it.
@@ -39,17 +33,10 @@ struct Behind {
     cpu_seconds: f64,
 }
 
-struct Probation {
-    incarnation: u64,
-    until: Duration,
-    length: Duration,
-}
-
 impl SlowRouters {
     /// Whether `router` has lately been left behind. It then gets no partition that another could take.
     pub fn is_on_probation(&self, router: &Node) -> bool {
-        (self.probations.get(&router.name))
-            .is_some_and(|it| it.incarnation == router.incarnation && self.now < it.until)
+        self.probations.include(router)
     }
 
     /// Puts on probation the routers that have been behind some of their `peers` for too long.
@@ -61,15 +48,7 @@ impl SlowRouters {
         needs_calm: bool,
     ) {
         let now = liveness.now;
-        self.now = now;
-        (self.probations).retain(|_, it| now < it.until + timing::PROBATION_MEMORY);
-        if (self
-            .last
-            .take_if(|(at, _)| now >= *at + timing::LAGGARD_MEMORY))
-        .is_some()
-        {
-            self.doublings = 0;
-        }
+        self.probations.review(now);
         let mut earlier = std::mem::take(&mut self.behind);
         for (router, covered) in self.covered(state, liveness, peers) {
             let Some(heard) = liveness
@@ -86,8 +65,8 @@ impl SlowRouters {
                 cpu_seconds,
             });
             let waited = now - behind.since;
-            let patience = timing::ROUTER_LEFT_BEHIND_AFTER * (1 << self.doublings);
-            if waited < timing::with_grace(patience.max(liveness.starved_silence())) {
+            let patience = (self.probations).patience(timing::ROUTER_LEFT_BEHIND_AFTER);
+            if waited < timing::with_grace(patience.max(liveness.excusable_delay())) {
                 self.behind.insert(router.clone(), behind);
             } else if cpu_seconds - behind.cpu_seconds < BUSY_FRACTION * waited.as_secs_f64()
                 && !needs_calm
@@ -104,19 +83,7 @@ impl SlowRouters {
     }
 
     fn leave_behind(&mut self, router: &Node, version: Version) {
-        let before = self.probations.get(&router.name).map(|it| it.length);
-        let length =
-            (before.unwrap_or_default() * 2).clamp(timing::FIRST_PROBATION, timing::MAX_PROBATION);
-        let probation = Probation {
-            incarnation: router.incarnation,
-            until: self.now + length,
-            length,
-        };
-        self.probations.insert(router.name.clone(), probation);
-        let last = self.last.replace((self.now, router.name.clone()));
-        if last.is_some_and(|(_, name)| name != router.name) {
-            self.doublings = MAX_DOUBLINGS.min(self.doublings + 1);
-        }
+        let length = self.probations.begin(router, timing::FIRST_PROBATION);
         let name = &router.name;
         tracing::info!("left {name} behind for {length:?}: it is late with version {version}");
     }

@@ -5,35 +5,35 @@
 //! as it is suspect. The build is aborted if the worker's heartbeats resume. If the build
 //! finishes first, the worker is no longer needed and is evicted at once.
 //!
+//! A worker that is heard but [sick](crate::slow_workers) is replaced in the same way.
+//!
 //! When a machine fails, all its workers fail together, and a view needs all of their cells. So
 //! once one worker is suspect or lost, a shorter silence makes the others suspect too, and one
 //! build replaces them all.
 
 use std::collections::BTreeSet;
 
-use skewproof_control::{Deployment, Grid, Layout, Version, WorkerId};
+use skewproof_control::{Deployment, Grid, Layout, Member, Version, WorkerId};
 use skewproof_hypercube::CellIndex;
 
 use crate::liveness::Liveness;
 
 /// The workers whose cells are to be rebuilt. If any worker is suspect or lost, these are all that
-/// are [overdue](Liveness::is_overdue). Otherwise there are none.
+/// are [overdue](Liveness::is_overdue). Otherwise they are only the sick ones.
 pub struct Suspects(BTreeSet<WorkerId>);
 
 impl Suspects {
     pub fn new(layout: &Layout, liveness: &Liveness) -> Self {
-        if !layout
-            .workers
-            .values()
-            .any(|it| liveness.is_overdue(&it.node))
-        {
+        let is_sick = |member: &Member| liveness.slow_workers.is_sick(&member.node);
+        if !(layout.workers.values()).any(|it| liveness.is_overdue(&it.node) || is_sick(it)) {
             return Self(BTreeSet::new());
         }
         let mut serving = layout.views.values().filter_map(Deployment::serving);
         let is_alarmed = (layout.workers.values()).any(|member| liveness.is_suspect(&member.node))
             || serving.any(|grid| !layout.is_whole(grid));
-        let silent = (layout.workers.iter())
-            .filter(|(_, member)| is_alarmed && liveness.is_overdue(&member.node));
+        let silent = (layout.workers.iter()).filter(|(_, member)| {
+            is_sick(member) || (is_alarmed && liveness.is_overdue(&member.node))
+        });
         Self(silent.map(|(id, _)| *id).collect())
     }
 
@@ -54,6 +54,12 @@ impl Suspects {
     /// Whether `grid` cannot be read without them.
     pub fn hold_part_of(&self, grid: &Grid) -> bool {
         (0..grid.cells.len()).any(|index| self.hold_all_copies(grid, index))
+    }
+
+    /// Whether every view can now be read without them.
+    pub fn are_needless(&self, layout: &Layout) -> bool {
+        let mut grids = layout.views.values().flat_map(Deployment::all_grids);
+        self.is_empty() || !grids.any(|it| it.until == Version::MAX && self.hold_part_of(it))
     }
 
     /// The suspects that had cells, all of which have now been replaced on other workers.

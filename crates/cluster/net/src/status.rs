@@ -62,7 +62,7 @@ pub struct NodeStatus {
     pub role: String,
     /// Where other nodes reach it.
     pub address: String,
-    /// `up`, `joining`, `standby`, `draining`, `drained`, `cut off` or `silent`.
+    /// `up`, `joining`, `standby`, `draining`, `drained`, `slow`, `cut off` or `silent`.
     pub state: String,
     /// CPU time used since the process started.
     pub cpu_seconds: f64,
