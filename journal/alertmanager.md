@@ -34,6 +34,16 @@ Four details decide whether that pages once:
 
 The pager runs outside the loop that reads the journal. The journal is a table, and is unreadable when workers are lost, which is when the alert about the sink matters most.
 
+## What a tester then found
+
+An independent tester (a model) broke the promises in three ways, against a real Alertmanager.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A firing alert was resolved when its own row began to fail. | A sink reads a failing view as `on_error = 'skip'` would, so the row seemed to have gone. The first test's failing row had been another host's. | The journal records when rows begin and cease to fail, and no firing alert ends in between. |
+| All alerts were resolved when a replacement renamed the label's column. | Their rows now had other labels. | A row without a label's column holds the alerts in the same way. |
+| A gateway that was cut off fired again what its successor had resolved. | Sinks have no lease, because a webhook can recognise a repeat. To Alertmanager, a repeat of a resolved alert is a new one. | A pager that gets no new versions asks Alertmanager first, and repeats only what that still has. Falling silent instead would let every alert expire in an outage. |
+
 ## What remains
 
 - A successor repeats the resolutions of the last five minutes. In a group that still has other firing alerts, Alertmanager may list one as resolved again. Prometheus does that for fifteen.

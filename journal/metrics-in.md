@@ -34,6 +34,11 @@ The decoders walk the bytes in place with `prost`'s primitives instead. Labels r
 Prometheus extrapolates by each end's distance from the range's bounds. A view cannot compute with the clock, so it sees only the sum of the two distances. That gives the same number whenever the series spans the range.
 Plain growth over sampled time does too, but it makes `increase` of a new series twenty times too large when two samples 15 s apart are stretched over five minutes.
 
+An independent tester (a model) compared them with Prometheus on awkward series. An interval longer than the window was silently too low, and is now refused. One NaN made a rate NaN, which in SQL passes every threshold,
+and one `le` that was no number failed a whole view: both are now passed over. Prometheus's cap at zero needs the distance to the range's start, so that difference is stated instead.
+
+A view of `rate` costs ten times as much as taking the samples in, because `lag` keeps and orders every one. Storing each sample's growth once, for all views, would be the next thing to try.
+
 ## The tests
 
 Neither Debian nor conda-forge has the Collector. The tests build a small one from its makers' Go modules, which took 200 s of CPU time, beside the Rust build.

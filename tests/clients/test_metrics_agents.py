@@ -245,6 +245,8 @@ def test_a_sender_needs_the_right_to_produce(tmp_path: Path) -> None:
         ("CREATE STREAM bad (k INT) WITH (metrics = '1 hour')", "takes no columns"),
         ("CREATE STREAM bad WITH (metrics = '1 second')", "at least 10 seconds"),
         ("CREATE STREAM taken WITH (metrics = '1 hour')", "already exists"),
+        ("SELECT * FROM rate(taken, 'm', INTERVAL '2 hours')", "keeps only 3600 seconds"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT value FROM increase(taken, 'm', INTERVAL '1 day')", "keeps only 3600 seconds"),
         ("SELECT * FROM rate(taken, 'm')", "rate takes a relation"),
         ("SELECT * FROM histogram_quantile(taken, 'm', INTERVAL '1 minute', 99)", "from 0 to 1"),
     ],
@@ -253,3 +255,15 @@ def test_misuse_is_refused_by_name(cluster: Cluster, statement: str, words: str)
     cluster.sql("CREATE STREAM IF NOT EXISTS taken WITH (metrics = '1 hour')")
     with pytest.raises(psycopg.Error, match=words):
         cluster.sql(statement)
+
+
+def test_a_nan_and_a_bucket_without_a_bound_spoil_nothing(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM spoilt WITH (metrics = '1 hour')")
+    cluster.sql("CREATE MATERIALIZED VIEW median AS SELECT * FROM histogram_quantile(spoilt, 'b', INTERVAL '1 hour', 0.5)")
+    # A renamed view is reached by its new name.
+    cluster.sql("ALTER MATERIALIZED VIEW spoilt RENAME TO renamed")
+    now, counts = time.time(), [0, 5, math.nan, 15, 20]
+    bounds = [(b"1e+01", 1), (b"+Inf", 1), (b"slow", 3)]
+    request = [series({b"__name__": b"b", b"le": le}, *[(now + at, n * it) for at, it in enumerate(counts)]) for le, n in bounds]
+    assert write(cluster, "renamed", b"".join(request))[0] == 204
+    cluster.await_rows("SELECT round(value::numeric, 6)::float8 FROM median", [(5,)])

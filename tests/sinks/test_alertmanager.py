@@ -188,3 +188,53 @@ def test_a_user_needs_leave_for_every_alertmanager(tmp_path: Path, manager: Aler
             team.execute(f"CREATE SINK p FROM v WITH (alertmanager = '{manager.url},{cluster.http_urls[0]}', labels = 'k')")
         team.execute(f"CREATE SINK p FROM v WITH (alertmanager = '{manager.url}', labels = 'k', headers = 'X-Key: hush')")
         assert "hush" not in str(cluster.sql("SELECT * FROM skewproof.sinks"))
+
+
+def test_an_alert_outlasts_its_own_failing_row_and_a_lost_label(cluster: Cluster, manager: Alertmanager, pages: Pages) -> None:
+    rule = Rule(cluster, manager.url, ", for = '1 second'")
+    [(text,)] = cluster.sql("SELECT definition FROM skewproof.views WHERE view = %s", [rule.name])
+    text = text.replace("CREATE", "CREATE OR REPLACE")
+    rule.put("a", 9)
+    eventually(lambda: pages.of(host="a"))
+    faults = [
+        (lambda: rule.put("a", 9, 0), lambda: rule.put("a", 9)),
+        (lambda: cluster.sql(text.replace("SELECT host", "SELECT host AS machine")), lambda: cluster.sql(text)),
+    ]
+    for count, (harm, mend) in enumerate(faults):
+        harm()
+        eventually(lambda: pages.of(alertname=TROUBLE, sink=rule.name) == [*ONCE * count, "firing"])
+        mend()
+        eventually(lambda: pages.of(alertname=TROUBLE, sink=rule.name) == ONCE * (count + 1))
+        rule.settle(pages)
+        assert pages.of(host="a") == ["firing"] and all("host" in it["labels"] for it in manager.firing(rule.name))
+    # A row that goes during a failure is resolved after it.
+    rule.put("idle", 0, 0)
+    rule.put("a", 0)
+    rule.put("idle", 0)
+    eventually(lambda: pages.of(host="a") == ONCE)
+    cluster.sql(f"DROP SINK {rule.name}")
+
+
+def test_a_gateway_that_hears_nothing_does_not_undo_what_another_has_resolved(
+    tmp_path: Path, manager: Alertmanager, pages: Pages
+) -> None:
+    with Cluster(tmp_path / "cluster", "--no-restart", workers=1) as cluster:
+        rule = Rule(cluster, manager.url)
+        rule.put("stays", 9)
+        rule.put("ends", 9)
+        eventually(lambda: pages.of(host="stays") and pages.of(host="ends"))
+        for coordinator in cluster.nodes("coordinator"):
+            cluster.kill(coordinator["id"])
+        # The alert about the sink shows that the gateway has long been out of touch.
+        eventually(lambda: pages.of(alertname=TROUBLE))
+
+        def repeated_at() -> dict[str, str]:
+            return {it["labels"]["host"]: it["updatedAt"] for it in manager.firing(rule.name)}
+
+        before = repeated_at()
+        eventually(lambda: all(at != before[host] for host, at in repeated_at().items()))
+        before = repeated_at()
+        [alert] = [it for it in manager.firing(rule.name) if it["labels"]["host"] == "ends"]
+        manager.post([{"labels": alert["labels"], "startsAt": alert["startsAt"], "endsAt": alert["updatedAt"]}])
+        eventually(lambda: repeated_at()["stays"] != before["stays"])
+        assert list(repeated_at()) == ["stays"]

@@ -127,6 +127,10 @@ class Alertmanager(Program):
         ]
         self.command = ["prometheus-alertmanager", *flags]
 
+    def post(self, alerts: list[dict]) -> None:
+        posted = Request(f"{self.url}/api/v2/alerts", json.dumps(alerts).encode(), {"Content-Type": "application/json"})
+        urlopen(posted, timeout=PATIENCE).close()
+
     def firing(self, name: str) -> list[dict]:
         return self.get("/api/v2/alerts", filter=f'alertname="{name}"')
 

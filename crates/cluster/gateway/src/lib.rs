@@ -84,7 +84,7 @@ pub use crate::pools::{MAX_TREE_BYTES, Pools};
 use crate::reads::Polls;
 pub use crate::reads::{Asker, KEEP_ABOVE, KeptRead, Marker, Outlet};
 use crate::remote::Remote;
-pub use crate::sinks::{Alert, Receivers, SinkChange, SinkProgress, Undelivered};
+pub use crate::sinks::{Alert, Pairs, Receivers, SinkChange, SinkProgress, Undelivered};
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};

@@ -1,9 +1,10 @@
-//! Alerts in the form of Alertmanager's `POST /api/v2/alerts`.
+//! Alerts in the form of Alertmanager's `/api/v2/alerts`.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use serde_json::{Value, json};
-use skewproof_gateway::Alert;
+use skewproof_gateway::{Alert, Pairs};
 
 fn time(ms: i64) -> String {
     let time = UNIX_EPOCH + Duration::from_millis(ms.max(0).cast_unsigned());
@@ -20,4 +21,25 @@ pub fn body(alerts: &[Alert]) -> String {
         })
     };
     Value::from_iter(alerts.iter().map(object)).to_string()
+}
+
+/// Where the firing alerts are listed. Only a plain name filters them, since versions differ in how others are escaped.
+pub fn listing(url: &str, alertname: Option<&str>) -> String {
+    let is_plain = |name: &&str| {
+        name.chars()
+            .all(|it| it.is_ascii_alphanumeric() || it == '_')
+    };
+    match alertname.filter(is_plain) {
+        Some(name) => format!("{url}?filter=alertname%3D%22{name}%22"),
+        None => url.into(),
+    }
+}
+
+pub fn labels_in(listing: &[u8]) -> anyhow::Result<BTreeSet<Pairs>> {
+    #[derive(serde::Deserialize)]
+    struct Listed {
+        labels: Pairs,
+    }
+    let all: Vec<Listed> = serde_json::from_slice(listing)?;
+    Ok(all.into_iter().map(|it| it.labels).collect())
 }

@@ -5,11 +5,11 @@ mod alertmanager;
 mod kafka;
 mod webhook;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
-use skewproof_gateway::{Alert, Receivers, SinkChange, Undelivered};
+use skewproof_gateway::{Alert, Pairs, Receivers, SinkChange, Undelivered};
 use skewproof_log::Brokers;
 use skewproof_net::lock;
 use skewproof_query::{Column, Destination, Row, Sink, Topic};
@@ -91,6 +91,16 @@ impl Receivers for Outlets {
             .webhooks
             .post(url, &sink.headers, alertmanager::body(alerts)))
         .await
+    }
+
+    async fn firing(
+        &self,
+        sink: &Sink,
+        url: &str,
+        alertname: Option<&str>,
+    ) -> Result<BTreeSet<Pairs>> {
+        let url = alertmanager::listing(url, alertname);
+        alertmanager::labels_in(&self.webhooks.get(&url, &sink.headers).await?)
     }
 
     async fn partition(&self, sink: &Sink) -> Result<Option<i32>> {

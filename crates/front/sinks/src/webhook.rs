@@ -4,11 +4,12 @@ use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use anyhow::anyhow;
-use reqwest::StatusCode;
 use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use skewproof_gateway::Undelivered;
 
 const TIME_LIMIT: Duration = Duration::from_secs(10);
+const MAX_ANSWER_BYTES: usize = 32 << 20;
 
 pub struct Webhooks(LazyLock<reqwest::Result<reqwest::Client>>);
 
@@ -23,17 +24,38 @@ impl Webhooks {
         }))
     }
 
+    fn request(
+        &self,
+        method: Method,
+        url: &str,
+        headers: &[(String, String)],
+    ) -> anyhow::Result<RequestBuilder> {
+        let client = self.0.as_ref().map_err(|error| anyhow!("{error}"))?;
+        let add =
+            |request: RequestBuilder, (name, value): &(String, String)| request.header(name, value);
+        Ok(headers.iter().fold(client.request(method, url), add))
+    }
+
+    pub async fn get(&self, url: &str, headers: &[(String, String)]) -> anyhow::Result<Vec<u8>> {
+        let answer = self.request(Method::GET, url, headers)?.send().await;
+        let answer = answer.and_then(Response::error_for_status);
+        let (mut answer, mut body) = (answer.map_err(reqwest::Error::without_url)?, Vec::new());
+        while let Some(chunk) = answer.chunk().await.map_err(reqwest::Error::without_url)? {
+            anyhow::ensure!(body.len() < MAX_ANSWER_BYTES, "the answer is too large");
+            body.extend_from_slice(&chunk);
+        }
+        Ok(body)
+    }
+
     pub async fn post(
         &self,
         url: &str,
         headers: &[(String, String)],
         body: String,
     ) -> Result<(), Undelivered> {
-        let client = self.0.as_ref().map_err(|error| anyhow!("{error}"))?;
-        let mut request = client.post(url).header(CONTENT_TYPE, "application/json");
-        for (name, value) in headers {
-            request = request.header(name, value);
-        }
+        let request = self
+            .request(Method::POST, url, headers)?
+            .header(CONTENT_TYPE, "application/json");
         let answer = request.body(body).send().await;
         // A webhook may hang up, or hang, over a body that it cannot take.
         let answer = answer.map_err(|it| match it.is_connect() {

@@ -2,14 +2,19 @@
 //!
 //! Each is only a short way to write ordinary statements and subqueries. `docs/metrics.md` describes them.
 
+use std::sync::Arc;
+
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use crate::bind::Binder;
 use crate::syntax::quoted;
-use crate::{SqlError, Type, Value, syntax, tokens};
+use crate::{SqlError, Type, Value, View, syntax, tokens};
 
 /// The view of samples drops old ones in this many steps for each window.
 const STEPS: i64 = 12;
+/// A bucket whose `le` is not such a number is ignored, as in Prometheus.
+const BOUND: &str =
+    "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9]{1,40})([eE][+-]?[0-9]{1,2})?)$";
 
 /// The statements for a view of samples that keeps `micros`, and for the stream that it reads, which comes first.
 /// They say IF NOT EXISTS so that a dump of every definition can be run again.
@@ -54,8 +59,12 @@ pub(crate) fn window(
     }
 }
 
-/// The subquery that `factor` stands for, if it is one of these functions.
-pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
+/// The subquery that `factor` stands for, if it is one of these functions. It may read no further back than
+/// the view that `view_of` finds for its relation's name.
+pub(crate) fn as_subquery(
+    factor: &TableFactor,
+    view_of: impl FnOnce(&ast::Ident) -> Option<Arc<View>>,
+) -> Result<Option<TableFactor>, SqlError> {
     let TableFactor::Table {
         name,
         args: Some(args),
@@ -100,6 +109,7 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
         Value::Interval(it) if it.months == 0 && it.span() > 0 => it.span() as f64 / 1e6,
         _ => return Err(misused()),
     };
+    check_window(samples, seconds, view_of)?;
     let metric = text(metric)?;
     let growth = |divisor| growth(samples, &metric, seconds, divisor);
     let sql = match (function.as_str(), rest) {
@@ -134,6 +144,33 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, S
     }))
 }
 
+/// Refuses an interval that is longer than `samples` keeps, since the result would silently be too low.
+fn check_window(
+    samples: &ast::Expr,
+    seconds: f64,
+    view_of: impl FnOnce(&ast::Ident) -> Option<Arc<View>>,
+) -> Result<(), SqlError> {
+    let view = match samples {
+        ast::Expr::CompoundIdentifier(parts) => parts.last().and_then(view_of),
+        ast::Expr::Identifier(name) => view_of(name),
+        _ => None,
+    };
+    let Some(view) = view else {
+        return Ok(());
+    };
+    let windows = view.ranges.iter().map(|it| -it.shift as f64 / 1e6);
+    match windows.reduce(f64::max).filter(|it| *it < seconds) {
+        Some(window) => {
+            let why = format!(
+                "\"{}\" keeps only {window} seconds, and the interval is {seconds}",
+                view.name
+            );
+            Err(SqlError::new("22023", why))
+        }
+        None => Ok(()),
+    }
+}
+
 fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
@@ -152,7 +189,7 @@ fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> Stri
                  sum(CASE WHEN value < earlier THEN value ELSE value - earlier END) AS growth \
              FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
                  FROM (SELECT labels::text AS series, ts, value FROM {samples} \
-                     WHERE name = {metric} AND value IS NOT NULL AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
+                     WHERE name = {metric} AND value <> 'NaN' AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
                  WINDOW w AS (PARTITION BY series ORDER BY ts)) AS pairs \
              WHERE earlier_ts < ts GROUP BY series) AS counters"
     )
@@ -183,7 +220,7 @@ fn interpolation(buckets: &str, quantile: f64, labels: &[&str]) -> String {
              ELSE coalesce(lower_le, 0) + (le - coalesce(lower_le, 0)) * ({quantile}::float8 * total - lower_n) / nullif(n - lower_n, 0) END) AS value \
          FROM (SELECT {keys}le, n, lag(le) OVER w AS lower_le, coalesce(lag(n) OVER w, 0) AS lower_n, \
                  max(CASE WHEN le = 'Infinity' THEN n END) OVER ({partition}) AS total \
-             FROM (SELECT {keys}le, sum(value) AS n FROM (SELECT {taken}(labels ->> 'le')::float8 AS le, value FROM ({buckets}) AS series) AS labelled \
+             FROM (SELECT {keys}le, sum(value) AS n FROM (SELECT {taken}CASE WHEN labels ->> 'le' ~ '{BOUND}' THEN (labels ->> 'le')::float8 END AS le, value FROM ({buckets}) AS series) AS labelled \
                  WHERE le IS NOT NULL GROUP BY {keys}le) AS summed \
              WINDOW w AS ({partition} ORDER BY le)) AS bounded \
          WHERE total > 0 AND n >= {quantile}::float8 * total AND (lower_n < {quantile}::float8 * total OR lower_le IS NULL) \

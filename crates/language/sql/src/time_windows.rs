@@ -15,17 +15,15 @@ const MAX_WINDOWS_OF_A_ROW: i128 = 64;
 
 /// The subquery that `factor` stands for, if it is one of these functions or of those for [metrics](crate::metrics).
 pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
-    as_subquery_of_dates(factor, |_, _| Ok(false))
+    let of_metrics = crate::metrics::as_subquery(factor, |_| None)?;
+    Ok(of_metrics.or(as_subquery_of_dates(factor, |_, _| Ok(false))?))
 }
 
-/// The same, given a test of whether a column of some rows is a DATE. That then stands for midnight in UTC.
+/// The same for these functions alone, given a test of whether a column of some rows is a DATE. That then stands for midnight in UTC.
 pub(crate) fn as_subquery_of_dates(
     factor: &TableFactor,
     is_date: impl FnOnce(&ast::Select, &ast::Expr) -> Result<bool, SqlError>,
 ) -> Result<Option<TableFactor>, SqlError> {
-    if let Some(subquery) = crate::metrics::as_subquery(factor)? {
-        return Ok(Some(subquery));
-    }
     let (name, args, alias) = match factor {
         TableFactor::Table {
             name,

@@ -2,6 +2,9 @@
 //!
 //! That follows from the journal's changes and their versions' times alone. So a gateway that takes a sink over
 //! comes to the same alerts, and a row that came and went while nobody was looking lasts no longer than it did.
+//!
+//! A row that fails is missing just like one that has gone. So while any fails or lacks a label, the alerts
+//! are *in doubt*, and none that is firing ends.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -50,6 +53,10 @@ pub struct Alerts {
     pub rule: Alerting,
     /// By the JSON of the labels that come from columns.
     entries: BTreeMap<Arc<str>, Entry>,
+    /// Whether some of the view's rows fail.
+    is_failing: bool,
+    /// How many rows lack a label's column.
+    unlabelled: i64,
     prune_at: usize,
     bytes: usize,
 }
@@ -77,6 +84,14 @@ impl Timing {
             }
             _ => {}
         }
+    }
+
+    /// A doubt may come to light later in the version that took the rows.
+    fn note_no_rows(&mut self, is_in_doubt: bool, now: Moment, rule: &Alerting) {
+        let is_open = self.gone.is_none_or(|it| it.version == now.version);
+        let holds =
+            is_in_doubt && self.has_lasted(now, rule) && (is_open || self.is_firing(now, rule));
+        self.note(holds, now, rule);
     }
 
     pub fn starts_ms(&self, rule: &Alerting) -> i64 {
@@ -108,9 +123,11 @@ impl Timing {
 }
 
 /// A row's labels and annotations. A NULL is left out, as is an empty text, which means the same to Alertmanager.
-pub fn divide(row: &str, rule: &Alerting) -> (Pairs, Pairs) {
+/// It is `None` if the row lacks a label's column.
+pub fn divide(row: &str, rule: &Alerting) -> Option<(Pairs, Pairs)> {
     let (mut labels, mut annotations) = (Pairs::new(), Pairs::new());
     let members: BTreeMap<String, &RawValue> = serde_json::from_str(row).unwrap_or_default();
+    (rule.label_columns.iter()).try_for_each(|it| members.get(it).map(drop))?;
     for (name, value) in members {
         let text = serde_json::from_str::<Option<String>>(value.get());
         let text = text.unwrap_or_else(|_| Some(value.get().into()));
@@ -120,7 +137,7 @@ pub fn divide(row: &str, rule: &Alerting) -> (Pairs, Pairs) {
         };
         pairs.extend((text.filter(|it| !it.is_empty())).map(|it| (label_name(&name), it)));
     }
-    (labels, annotations)
+    Some((labels, annotations))
 }
 
 pub fn bytes_of((key, _, row): &Saved) -> usize {
@@ -132,13 +149,15 @@ impl Alerts {
         Self {
             rule,
             entries: BTreeMap::new(),
+            is_failing: false,
+            unlabelled: 0,
             prune_at: 0,
             bytes: 0,
         }
     }
 
     /// Starts again from a summary that was made `now`, perhaps under another rule or for another kind of sink.
-    pub fn restore(&mut self, saved: Vec<Saved>, rows: &Rows, now: Moment) {
+    pub fn restore(&mut self, saved: Vec<Saved>, rows: &Rows, is_failing: bool, now: Moment) {
         let entry = |(key, timing, latest)| {
             let rows = Rows::default();
             (
@@ -151,19 +170,45 @@ impl Alerts {
             )
         };
         self.entries = saved.into_iter().map(entry).collect();
-        rows.iter()
-            .for_each(|(row, copies)| self.add(row, copies, now));
-        for entry in self.entries.values_mut().filter(|it| it.rows.bytes() == 0) {
-            entry.timing.note(false, now, &self.rule);
-        }
+        // No entry has rows yet, so none may be reviewed before all are added.
+        let is_unlabelled = |(row, _): &(&Arc<str>, i64)| divide(row, &self.rule).is_none();
+        let (unlabelled, labelled): (Vec<_>, Vec<_>) = rows.iter().partition(is_unlabelled);
+        (self.is_failing, self.unlabelled) = (is_failing, unlabelled.iter().map(|it| it.1).sum());
+        (labelled.into_iter()).for_each(|(row, copies)| self.add(row, copies, now));
+        self.review(now);
         self.prune(now);
+    }
+
+    fn is_in_doubt(&self) -> bool {
+        self.is_failing || self.unlabelled > 0
+    }
+
+    pub fn note_failing(&mut self, is_failing: bool, now: Moment) {
+        self.is_failing = is_failing;
+        self.review(now);
+    }
+
+    /// Ends the alerts that have no rows, or holds them if they are in doubt.
+    fn review(&mut self, now: Moment) {
+        let is_in_doubt = self.is_in_doubt();
+        for entry in self.entries.values_mut().filter(|it| it.rows.bytes() == 0) {
+            entry.timing.note_no_rows(is_in_doubt, now, &self.rule);
+        }
     }
 
     pub fn add(&mut self, row: &Arc<str>, copies: i64, now: Moment) {
         if self.entries.len() > self.prune_at {
             self.prune(now);
         }
-        let key = serde_json::json!(divide(row, &self.rule).0).to_string();
+        let is_in_doubt = self.is_in_doubt();
+        let Some((labels, _)) = divide(row, &self.rule) else {
+            self.unlabelled += copies;
+            if is_in_doubt != self.is_in_doubt() {
+                self.review(now);
+            }
+            return;
+        };
+        let key = serde_json::json!(labels).to_string();
         let bytes = key.len() + row.len() + 2 * CHANGE_BYTES;
         let entry = self.entries.entry(key.into()).or_insert_with(|| {
             self.bytes += bytes;
@@ -175,7 +220,10 @@ impl Alerts {
         });
         entry.rows.add(row, copies);
         let first = entry.rows.iter().next().map(|(row, _)| row.clone());
-        entry.timing.note(first.is_some(), now, &self.rule);
+        match first {
+            Some(_) => entry.timing.note(true, now, &self.rule),
+            None => entry.timing.note_no_rows(is_in_doubt, now, &self.rule),
+        }
         entry.latest = first.unwrap_or_else(|| row.clone());
     }
 

@@ -32,7 +32,12 @@ fn firing(mut alerts: Alerts, present: &str, moved: i64) -> String {
         if ms == moved {
             let summary = serde_json::to_string(&Vec::from_iter(alerts.saved())).expect("JSON");
             alerts = Alerts::new(alerts.rule.clone());
-            alerts.restore(serde_json::from_str(&summary).expect("JSON"), &rows, at(ms));
+            alerts.restore(
+                serde_json::from_str(&summary).expect("JSON"),
+                &rows,
+                false,
+                at(ms),
+            );
         }
         ['.', '#'][alerts.firing(at(ms)).count()]
     };
@@ -84,11 +89,38 @@ fn blips_leave_nothing_behind() {
 #[test]
 fn texts_stay_texts_and_numbers_keep_their_digits() {
     let row = r#"{"host":"a \"b\"\n","cpu %":1.50,"none":null,"more":{"a": 1}}"#;
-    let (labels, annotations) = divide(row, &alerts(0, 0).rule);
+    let (labels, annotations) = divide(row, &alerts(0, 0).rule).expect("a host");
     assert_eq!(labels["host"], "a \"b\"\n");
     assert_eq!(
         Vec::from_iter(annotations.values()),
         ["1.50", r#"{"a": 1}"#]
     );
     assert!(annotations.contains_key("cpu__"));
+}
+
+#[test]
+fn a_doubt_holds_what_fires_and_starts_nothing() {
+    let (renamed, young) = (r#"{"machine":"a"}"#.into(), r#"{"host":"young"}"#.into());
+    for is_failure in [true, false] {
+        let mut alerts = alerts(5, 0);
+        let mut rows = Rows::default();
+        for (row, copies, ms) in [
+            (&row(1), 1, 0),
+            (&young, 1, 9),
+            (&row(1), -1, 10),
+            (&young, -1, 10),
+        ] {
+            alerts.add(row, copies, at(ms));
+        }
+        let doubt = |alerts: &mut Alerts, copies, ms| match is_failure {
+            true => alerts.note_failing(copies > 0, at(ms)),
+            false => alerts.add(&renamed, copies, at(ms)),
+        };
+        doubt(&mut alerts, 1, 10);
+        rows.add(&renamed, (!is_failure).into());
+        alerts.restore(alerts.saved().collect(), &rows, is_failure, at(50));
+        assert_eq!(alerts.firing(at(99)).count(), 1);
+        doubt(&mut alerts, -1, 100);
+        assert_eq!(alerts.firing(at(100)).count(), 0);
+    }
 }

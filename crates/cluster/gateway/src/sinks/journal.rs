@@ -73,7 +73,11 @@ enum Content {
         aside: Vec<Refused>,
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         alerts: Vec<Saved>,
+        #[serde(default)]
+        is_failing: bool,
     },
+    /// From this version on some of the view's rows fail, or else none does. Only a sink that pages records it.
+    Failing(bool, Moment),
     /// A gap takes the place of an undelivered change.
     SetAside {
         sequence: u64,
@@ -110,6 +114,7 @@ pub struct Journal {
     /// The same for one that is not whole yet, with its content.
     partial: (u64, Rows, Aside),
     partial_alerts: Vec<Saved>,
+    is_failing: bool,
     bytes_since_summary: usize,
 }
 
@@ -168,28 +173,12 @@ impl Journal {
         self.numbers.end += 1;
         match content {
             Content::Changes(changes) => {
-                for change in changes {
-                    match &change.row {
-                        Some(_) if change.late.is_some() => self.aside.note_queued(&change),
-                        Some(row) => self.rows.add(row, change.diff),
-                        None => self.gaps += 1,
-                    }
-                    (self.version, self.next_sequence) = (change.version, change.sequence + 1);
-                    self.time_ms = change.time_ms;
-                    let (now, row) = (self.moment(), change.row.as_ref());
-                    if let Some((alerts, row)) = self.alerts.as_mut().zip(row)
-                        && change.late.is_none()
-                    {
-                        alerts.add(row, change.diff, now);
-                    }
-                    self.bytes_since_summary += change.bytes();
-                    if change.sequence >= self.delivered {
-                        self.backlog_bytes += change.bytes();
-                        self.backlog.push_back((number, cluster, change));
-                    } else {
-                        self.note_taken(cluster, change);
-                    }
-                }
+                (changes.into_iter()).for_each(|it| self.push_change(number, cluster, it));
+            }
+            Content::Failing(is_failing, now) => {
+                (self.is_failing, self.version, self.time_ms) = (is_failing, now.version, now.ms);
+                self.bytes_since_summary += CHANGE_BYTES;
+                (self.alerts.iter_mut()).for_each(|it| it.note_failing(is_failing, now));
             }
             Content::SetAside {
                 sequence,
@@ -220,6 +209,7 @@ impl Journal {
                 rows,
                 aside,
                 alerts,
+                is_failing,
             } => {
                 if is_first {
                     self.partial_alerts.clear();
@@ -232,6 +222,7 @@ impl Journal {
                     (self.summary, self.rows, self.aside) = std::mem::take(&mut self.partial);
                     (self.version, self.next_sequence, self.gaps) = (version, next_sequence, gaps);
                     (self.time_ms, self.bytes_since_summary) = (time_ms, 0);
+                    self.is_failing = is_failing;
                     self.restore_alerts();
                 }
             }
@@ -239,6 +230,29 @@ impl Journal {
         if cluster != self.cluster {
             (self.rows, self.aside) = Default::default();
             self.restore_alerts();
+        }
+    }
+
+    fn push_change(&mut self, number: u64, cluster: ClusterId, change: SinkChange) {
+        match &change.row {
+            Some(_) if change.late.is_some() => self.aside.note_queued(&change),
+            Some(row) => self.rows.add(row, change.diff),
+            None => self.gaps += 1,
+        }
+        (self.version, self.next_sequence) = (change.version, change.sequence + 1);
+        self.time_ms = change.time_ms;
+        let (now, row) = (self.moment(), change.row.as_ref());
+        if let Some((alerts, row)) = self.alerts.as_mut().zip(row)
+            && change.late.is_none()
+        {
+            alerts.add(row, change.diff, now);
+        }
+        self.bytes_since_summary += change.bytes();
+        if change.sequence >= self.delivered {
+            self.backlog_bytes += change.bytes();
+            self.backlog.push_back((number, cluster, change));
+        } else {
+            self.note_taken(cluster, change);
         }
     }
 
@@ -253,7 +267,7 @@ impl Journal {
     fn restore_alerts(&mut self) {
         let (saved, now) = (std::mem::take(&mut self.partial_alerts), self.moment());
         if let Some(alerts) = &mut self.alerts {
-            alerts.restore(saved, &self.rows, now);
+            alerts.restore(saved, &self.rows, self.is_failing, now);
         }
     }
 
@@ -318,7 +332,23 @@ impl Journal {
         if view_bytes > max_bytes.max(self.rows.bytes()) {
             return None;
         }
-        Some(self.records_of(changes))
+        let mut records = self.records_of(changes);
+        records.extend(self.record_of_failing(steps, time_ms));
+        Some(records)
+    }
+
+    /// Says so if rows begin or cease to fail within `steps`. It follows their changes, of which those that
+    /// a failure causes come only with the next steps.
+    fn record_of_failing(&self, steps: &Steps, ms: i64) -> Option<Record> {
+        let is_failing = steps.iter().rev().find_map(|(_, step)| match **step {
+            Step::Failure(_) | Step::GoodRows(_) => Some(true),
+            Step::Rows(_) => Some(false),
+            _ => None,
+        });
+        let is_failing = is_failing.filter(|it| self.alerts.is_some() && *it != self.is_failing)?;
+        let (cluster, version) = (self.cluster, steps.last()?.0);
+        let content = Content::Failing(is_failing, Moment { version, ms });
+        Some(Record { cluster, content })
     }
 
     /// The records that put those changes in the backlog again that were set aside and are due.
@@ -386,6 +416,7 @@ impl Journal {
             rows,
             aside,
             alerts,
+            is_failing: self.is_failing,
         };
         parts.into_iter().enumerate().map(part).collect()
     }

@@ -52,6 +52,7 @@ use skewproof_query::{Column, Row, Sink};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
+pub use self::alerts::Pairs;
 pub use self::courier::Undelivered;
 pub use self::journal::SinkChange;
 pub use self::outbox::SinkProgress;
@@ -79,6 +80,16 @@ pub trait Receivers: Send + Sync + 'static {
     /// Returns once the Alertmanager at `url` has taken some of a sink's alerts.
     async fn page(&self, _: &Sink, _url: &str, _: &[Alert]) -> Result<(), Undelivered> {
         Err(anyhow::anyhow!("this gateway cannot page").into())
+    }
+
+    /// The labels of the alerts that are firing there. It may leave out those that lack a given `alertname`.
+    async fn firing(
+        &self,
+        _: &Sink,
+        _url: &str,
+        _alertname: Option<&str>,
+    ) -> anyhow::Result<BTreeSet<Pairs>> {
+        anyhow::bail!("this gateway cannot page")
     }
 
     /// The partition that a sink should have, if it has a topic. That is its present one, if that exists.

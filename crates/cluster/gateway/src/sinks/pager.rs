@@ -5,8 +5,11 @@
 //!
 //! **Invariant:** no alert is resolved for want of knowledge. While the journal or the view cannot be read, those
 //! that were firing are repeated, and an alert about the sink itself fires.
+//!
+//! A gateway that is cut off cannot tell whether another has taken its sink over and resolved an alert. So a
+//! pager that is not *in touch* repeats only those that Alertmanager still has.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,6 +27,10 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
 /// A view has fallen behind once its alerts are this much older than they should be.
 pub const MAX_LAG: Duration = Duration::from_secs(30);
+/// A pager is in touch once new versions have come for this long, and never further apart.
+const TOUCH: Duration = Duration::from_secs(2);
+/// Each check goes through all alerts, so checks come one interval later for each so many.
+const ALERTS_IN_CHECK: usize = 5000;
 const ALERTS_IN_REQUEST: usize = 256;
 const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
 
@@ -55,6 +62,8 @@ struct Told {
     row: Arc<str>,
     alert: Alert,
     is_firing: bool,
+    /// Whether Alertmanager has confirmed `is_firing`.
+    is_confirmed: bool,
     due: Instant,
 }
 
@@ -66,6 +75,7 @@ struct Pager {
     started: Instant,
     /// The newest version known, and since when it has been.
     reached: (Moment, Instant),
+    in_touch_from: Instant,
     trouble: Option<(Timing, String)>,
 }
 
@@ -98,6 +108,7 @@ impl Pager {
             is_new: true,
             started: Instant::now(),
             reached: (Moment::default(), Instant::now()),
+            in_touch_from: Instant::now(),
             trouble: None,
         }
     }
@@ -126,13 +137,22 @@ impl Pager {
                     self.note_firing(inherited, &tag, &common, rule);
                 }
                 if now.version > self.reached.0.version {
+                    if self.reached.1.elapsed() > TOUCH {
+                        self.in_touch_from = Instant::now() + TOUCH;
+                    }
                     self.reached = (now, Instant::now());
                 }
                 self.note_firing(firing, &tag, &common, rule);
             }
             self.note_trouble(trouble, &tag, &common, sink, rule);
-            let failure = self.send(sinks, sink, url).await.err();
-            let pause = failure.as_ref().map_or(CHECK_INTERVAL, |_| RETRY_INTERVAL);
+            let checked = Instant::now();
+            let is_in_touch = self.reached.1.elapsed() <= TOUCH && self.in_touch_from <= checked;
+            if !is_in_touch {
+                self.put_off_resolved(sinks, sink, url, checked).await;
+            }
+            let failure = self.send(sinks, sink, url, checked).await.err();
+            let usual = CHECK_INTERVAL * (1 + self.told.len() / ALERTS_IN_CHECK).min(5) as u32;
+            let pause = failure.as_ref().map_or(usual, |_| RETRY_INTERVAL);
             let host = Destination::host_of(url);
             runner.note_pager(url, failure.map(|why| format!("{host}: {why}")));
             sleep(pause).await;
@@ -149,7 +169,7 @@ impl Pager {
         }
         for (key, timing, row) in firing {
             let describe = || {
-                let (mut labels, annotations) = divide(&row, rule);
+                let (mut labels, annotations) = divide(&row, rule).unwrap_or_default();
                 labels = common.clone().into_iter().chain(labels).collect();
                 (labels, annotations)
             };
@@ -225,6 +245,7 @@ impl Pager {
                     ends_ms: i64::MAX,
                 },
                 is_firing: true,
+                is_confirmed: false,
                 due: Instant::now(),
             }
         });
@@ -234,8 +255,42 @@ impl Pager {
         }
     }
 
-    async fn send(&mut self, sinks: &Sinks, sink: &Sink, url: &str) -> Result<(), String> {
-        let (now, now_ms) = (Instant::now(), sinks.now_ms());
+    /// Skips the repeats that are due by `now` of the view's alerts which Alertmanager does not have.
+    async fn put_off_resolved(&mut self, sinks: &Sinks, sink: &Sink, url: &str, now: Instant) {
+        let of_view = self.told.iter_mut().filter(|((_, key), _)| key.is_some());
+        let repeats = of_view
+            .map(|(_, it)| it)
+            .filter(|it| it.is_firing && it.is_confirmed && it.due <= now);
+        let repeats = Vec::from_iter(repeats);
+        let names = BTreeSet::from_iter(
+            repeats
+                .iter()
+                .filter_map(|it| it.alert.labels.get("alertname")),
+        );
+        let name = names
+            .first()
+            .filter(|_| names.len() == 1)
+            .map(|it| it.as_str());
+        // If it cannot be asked, a page too many is the lesser evil.
+        if !repeats.is_empty()
+            && let Ok(firing) = sinks.receivers.firing(sink, url, name).await
+        {
+            let resolved = repeats
+                .into_iter()
+                .filter(|it| !firing.contains(&it.alert.labels));
+            resolved.for_each(|it| it.due = now + REPEAT_INTERVAL);
+        }
+    }
+
+    /// Sends the alerts that are due by `now`.
+    async fn send(
+        &mut self,
+        sinks: &Sinks,
+        sink: &Sink,
+        url: &str,
+        now: Instant,
+    ) -> Result<(), String> {
+        let now_ms = sinks.now_ms();
         self.told
             .retain(|_, it| it.is_firing || it.alert.ends_ms > now_ms);
         let mut due = Vec::from_iter(self.told.values_mut().filter(|it| it.due <= now));
@@ -246,7 +301,7 @@ impl Pager {
             let alerts = Vec::from_iter(batch.iter_mut().map(|it| it.next_alert(now_ms)));
             outcome = sinks.receivers.page(sink, url, &alerts).await;
             for told in batch.iter_mut().filter(|_| outcome.is_ok()) {
-                told.due = now + REPEAT_INTERVAL;
+                (told.due, told.is_confirmed) = (now + REPEAT_INTERVAL, true);
             }
         }
         self.told.retain(|_, it| it.is_firing || it.due <= now);
@@ -261,7 +316,7 @@ impl Pager {
 impl Told {
     fn set_firing(&mut self, is_firing: bool) {
         if std::mem::replace(&mut self.is_firing, is_firing) != is_firing {
-            self.due = Instant::now();
+            (self.due, self.is_confirmed) = (Instant::now(), false);
         }
     }
 

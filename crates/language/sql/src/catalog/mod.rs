@@ -159,14 +159,18 @@ fn create_metrics(
     micros: i64,
 ) -> Result<Defined, SqlError> {
     let (mut grown, [stream, view]) = (catalog.clone(), crate::metrics::definitions(name, micros));
-    for (name, _) in [&view, &stream] {
-        catalog.is_free(name, if_not_exists)?;
+    if !catalog.is_free(name, if_not_exists)? {
+        return Ok(Defined {
+            tag: "CREATE STREAM".into(),
+            existing_view: catalog.view(name).cloned(),
+            ..Defined::default()
+        });
     }
+    catalog.is_free(&stream.0, false)?;
     let (stream, view) = (grown.apply(&stream.1)?, grown.apply(&view.1)?);
     *catalog = grown;
     Ok(Defined {
         view: view.view,
-        existing_view: view.existing_view,
         ..stream
     })
 }

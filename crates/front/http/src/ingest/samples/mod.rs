@@ -142,7 +142,9 @@ fn target(catalog: &Catalog, name: &str) -> Option<(Arc<Stream>, RangeInclusive<
     let view = catalog
         .view(name)
         .or_else(|| catalog.view(&name.to_lowercase()))?;
-    let stream = catalog.stream(&format!("{}{SENT}", view.name))?;
+    // The view may have been renamed.
+    let sent = view.streams().next().filter(|it| it.name.ends_with(SENT))?;
+    let stream = catalog.stream(&sent.name)?;
     let now = SystemTime::now()
         .duration_since(UNIX_EPOCH)
         .ok()?
@@ -176,7 +178,8 @@ impl Ingest {
         let name = percent_decode_str(name).decode_utf8_lossy();
         let identify = |users| guard::identify(users, &parts.headers);
         let user = self.users.as_ref().map(identify).transpose()?;
-        check_right(user.as_deref(), &format!("{name}{SENT}"))?;
+        let known = target(&self.client.catalog(), &name).map(|(it, _)| it.name.clone());
+        check_right(user.as_deref(), &known.unwrap_or(format!("{name}{SENT}")))?;
         Ok(Sender {
             name: name.into_owned(),
             user,

@@ -154,7 +154,15 @@ impl Planner<'_> {
             let time = crate::bind::Binder::new(&scope).scalar(time);
             Ok(time.is_ok_and(|it| it.ty() == crate::Type::Date))
         })?;
-        match windows.as_ref().unwrap_or(factor) {
+        let of_metrics = crate::metrics::as_subquery(factor, |written| {
+            let name = syntax::name(written);
+            let is_hidden = self.with.iter().any(|it| it.name == name);
+            match self.environment.relation(Some("public"), &name) {
+                Ok(Some(Relation::View(view))) if !is_hidden => Some(view),
+                _ => None,
+            }
+        })?;
+        match windows.or(of_metrics).as_ref().unwrap_or(factor) {
             TableFactor::Table {
                 name,
                 alias,
