@@ -17,7 +17,7 @@ The engine asks four things of a sum: to add, to subtract, to multiply by a coun
 A rounded value has 18 bits and shares a word with a count of 46. Anything that does not fit goes to a map of big integers, so no count saturates.
 The tally is finished as a text, as a variance's sums are, so several percentiles of one column share it. The answers are those of the old form, bit for bit.
 
-The compiler chooses this after the step at which the benchmark's reference takes a query, so that reference still sorts the values.
+The benchmark's reference is given the old form, so it still sorts the values.
 
 ## Measurements
 
@@ -33,5 +33,6 @@ Upkeep is no cheaper. A quarter of it is cache misses in the binary search of ea
 ## What it costs
 
 - A table's tallies are measured from a sample of its rows, so a view's size is an estimate if a few groups are far wider than the rest.
-- Views that an earlier release compiled keep the old form. The replacement of one cannot inherit its checkpoints, and needs the log.
+- Views that an earlier release compiled [keep the old form](../crates/language/sql/src/compile/tallies.rs), and so do their replacements. At first a replacement got a tally, and so could inherit nothing.
+  An independent tester (a model) found that such a view over trimmed input could no longer be edited, and was listed as outdated.
 - Stored sums have two more variants, and stored views one more function and one more operator. What earlier releases stored reads unchanged.

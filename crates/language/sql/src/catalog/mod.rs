@@ -33,7 +33,7 @@ pub use self::plain::plain_views_in;
 use self::replace::Replace;
 pub use self::replace::compile_again;
 pub(crate) use self::sinks::SinkStatement;
-use crate::compile::{Written, compile};
+use crate::compile::{Written, compile, with_keys};
 use crate::definition::{Definition, Kind, ViewDefinition};
 use crate::lower::lower;
 use crate::tokens::{self, Source};
@@ -58,12 +58,8 @@ impl Rebind for View {
             .views()
             .find(|it| it.inner_views().contains(&self.name));
         let owner = owner.map_or(self, |it| it);
-        let family = lower(
-            catalog,
-            &owner.name,
-            &view_definition(&owner.sql)?.query,
-            false,
-        )?;
+        let query = view_definition(&owner.sql)?.query;
+        let family = with_keys(|| lower(catalog, &owner.name, &query, false))?;
         let inner = family
             .inner
             .into_iter()

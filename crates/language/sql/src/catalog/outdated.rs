@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use super::replace::Replace;
 use super::{Catalog, view_definition};
+use crate::compile::in_form_of;
 use crate::{SqlError, View};
 
 /// The materialized views that statements have named: neither tables nor inner views.
@@ -30,7 +31,8 @@ pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     }
     let (stored, mut staged) = (catalog.with_inner_views(view), catalog.clone());
     staged.remove(&stored.iter().map(|it| it.id).collect());
-    let again = skewproof_query::within_effort(|| staged.create_view_from(&view.sql, true));
+    let create = || staged.create_view_from(&view.sql, true);
+    let again = skewproof_query::within_effort(|| in_form_of(&stored, create));
     let fresh = match again {
         Ok(defined) => staged.with_inner_views(&defined.view?),
         Err(error) => return Some(format!("its definition is now refused: {}", error.message)),

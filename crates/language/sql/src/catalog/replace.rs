@@ -14,6 +14,7 @@ use sqlparser::ast::{Expr, SqlOption};
 use super::meaning::keeps_meaning;
 use super::stream_text::name_of;
 use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
+use crate::compile::in_form_of;
 use crate::{Column, Replacement, SqlError, View, ViewOptions};
 
 /// `view` and its inner views as this build compiles its text, or nothing if that can no longer be bound.
@@ -21,7 +22,9 @@ pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
     let mut staged = catalog.clone();
     let inner = catalog.inner_views(view).map(|it| it.id);
     staged.remove(&inner.chain([view.id]).collect());
-    let again = crate::contain(|| staged.create_view_from(&view.sql, false));
+    let family = catalog.with_inner_views(&view.clone().into());
+    let create = || staged.create_view_from(&view.sql, false);
+    let again = crate::contain(|| in_form_of(&family, create));
     (again.ok().and_then(|it| it.view)).map_or_else(Vec::new, |it| staged.with_inner_views(&it))
 }
 
@@ -132,11 +135,13 @@ impl Replace for Catalog {
         };
         let mut definition = view_definition(sql)?;
         keep_protection(self.options(old.id), &mut definition.options);
-        let mut defined = staged.create_view(definition, sql.into(), true)?;
+        let create = || staged.create_view(definition, sql.into(), true);
+        let mut defined = in_form_of(&self.with_inner_views(&old), create)?;
         defined.view = None;
         let mut views = paired(&staged, &old);
         for dependent in dependents {
-            let again = staged.create_view_from(&dependent.sql, false);
+            let family = self.with_inner_views(&dependent);
+            let again = in_form_of(&family, || staged.create_view_from(&dependent.sql, false));
             let again = again.map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
@@ -147,7 +152,6 @@ impl Replace for Catalog {
                 .view
                 .ok_or_else(|| SqlError::internal("a name is taken"))?;
             let query = view_definition(&dependent.sql)?.query;
-            let family = self.with_inner_views(&dependent);
             let read =
                 BTreeSet::from_iter(family.iter().flat_map(|it| it.streams()).map(|it| &it.name));
             for (_, new) in views.iter().filter(|(_, new)| read.contains(&new.name)) {

@@ -9,7 +9,7 @@ mod predicates;
 mod ranges;
 mod sources;
 mod storable;
-
+mod tallies;
 mod variables;
 mod written;
 
@@ -25,6 +25,7 @@ pub(crate) use ranges::{is_range, reads_now, time_of_step};
 use sources::Reads;
 pub(crate) use sources::{Source, Sources};
 pub(crate) use storable::at_fixed_scale;
+pub(crate) use tallies::{in_form_of, with_keys};
 use variables::Variables;
 pub(crate) use written::Bound;
 pub use written::Written;

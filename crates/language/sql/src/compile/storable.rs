@@ -16,6 +16,7 @@
 use std::ops::RangeInclusive;
 
 use super::sources::Sources;
+use super::tallies::are_tallied;
 use crate::bind::{AggregateCall, FIRST_AGGREGATE};
 use crate::{
     Arithmetic, Expr, Function, MAX_PRECISION, MathFunction, Operator, Shape, Statistic,
@@ -144,7 +145,7 @@ impl Storable {
     /// beside their group, where any others are keys.
     fn choose(&mut self, call: &AggregateCall) -> Expr {
         match (call.function, &call.argument) {
-            (Function::Percentile(bits), Some(values)) if is_coarse(values) => {
+            (Function::Percentile(bits), Some(values)) if are_tallied(values) => {
                 let tally = self.keep(Function::Tally, values.clone());
                 let percentile = Operator::Statistic(Statistic::Percentile(bits));
                 Expr::call(percentile, vec![tally], call.ty)
@@ -392,15 +393,4 @@ fn math(function: MathFunction, args: Vec<Expr>, ty: Type) -> Expr {
 
 fn arithmetic(operator: Arithmetic, left: Expr, right: Expr, ty: Type) -> Expr {
     Expr::call(Operator::Arithmetic(operator), vec![left, right], ty)
-}
-
-/// Whether these are the values of an `approx_percentile`, with or without a FILTER.
-fn is_coarse(values: &Expr) -> bool {
-    match values {
-        Expr::Call(Operator::Statistic(Statistic::Coarse), ..) => true,
-        Expr::Call(Operator::Case, args, _) => {
-            matches!(&args[..], [_, values, Expr::Literal(Value::Null, _)] if is_coarse(values))
-        }
-        _ => false,
-    }
 }
