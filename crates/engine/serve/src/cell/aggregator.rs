@@ -14,7 +14,7 @@ use skewproof_query::{Row, SqlError, Value};
 use crate::cell::PageLimits;
 use crate::cell::local::Local;
 use crate::protocol::aggregate::{
-    AggregatePage, AggregatePass, Bucketing, Buckets, CallState, Leaders, finish,
+    AggregatePage, AggregatePass, Bucketing, Buckets, CallState, ITEM_BYTES, Leaders, finish,
 };
 use crate::protocol::group_table::GroupList;
 use crate::protocol::key_hash::hash_columns;
@@ -109,6 +109,7 @@ impl Aggregator {
         });
         let items = self.buckets.table.items - self.confined_items
             + self.page.parts.len()
+            + self.page.parts.tally_bytes / ITEM_BYTES
             + self.page.rows.items();
         let is_full = items >= self.max_items || self.confined_items >= MAX_CONFINED_ITEMS;
         if self.page.error.is_none() && self.below > 0 && !is_full {

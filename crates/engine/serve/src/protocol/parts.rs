@@ -22,6 +22,8 @@ pub(crate) struct PartList {
     /// Parts that list only the values that have changed since the part was last sent, each with its
     /// new count. That is zero if the value has gone.
     changes: Vec<(Key, Group)>,
+    /// What the tallies among `states` have allocated.
+    pub tally_bytes: usize,
 }
 
 impl PartList {
@@ -33,7 +35,10 @@ impl PartList {
     pub fn bytes(&self) -> usize {
         let sets = self.others.iter().flat_map(|(_, part)| &part.distinct);
         let distinct = sets.map(|values| 2 * values.len() * size_of::<Value>());
-        values_bytes(&self.keys) + size_of_val(&self.states[..]) + distinct.sum::<usize>()
+        values_bytes(&self.keys)
+            + size_of_val(&self.states[..])
+            + distinct.sum::<usize>()
+            + self.tally_bytes
     }
 
     pub fn push(&mut self, key: &[Value], part: Group) {
@@ -42,6 +47,11 @@ impl PartList {
         }
         self.counts.push(part.partial.count);
         self.keys.extend_from_slice(key);
+        for state in &part.partial.states {
+            if let State::Sum { total, .. } = state {
+                self.tally_bytes += total.tally_bytes();
+            }
+        }
         self.states.extend(part.partial.states);
     }
 
