@@ -146,6 +146,7 @@ These twelve explain most of the design. Read them in this order.
 - [A suspension that loses nothing](suspension-without-loss.md): held input, retries, views that start late, and records from the future.
 - [Strides](strides.md): ordinary views take several versions at once, their rows travel apart, and pins are for one view.
 - [Sharing](sharing.md): one hidden view for those that differ in constants, when it starts, and whose errors are whose.
+- [Sharing by structure](sharing-by-structure.md): one rule for lists, thresholds and ranges, which is not built, and what stalls a critical view beside many others.
 - [Sharing found on compiled plans](sharing-compiled-plans.md): open templates, and leaving a shared view whose input has been trimmed.
 - [Narrow shared views](narrow-shared-views.md): a shared view drops the rows that none of its views selects.
 - [Thousands of views, measured](thousands-of-views.md): shared replays and surveys, threads for routers, and layouts that share pages.

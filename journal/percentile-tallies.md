@@ -34,5 +34,6 @@ Upkeep is no cheaper. A quarter of it is cache misses in the binary search of ea
 
 - A table's tallies are measured from a sample of its rows, so a view's size is an estimate if a few groups are far wider than the rest.
 - Views that an earlier release compiled [keep the old form](../crates/language/sql/src/compile/tallies.rs), and so do their replacements. At first a replacement got a tally, and so could inherit nothing.
-  An independent tester (a model) found that such a view over trimmed input could no longer be edited, and was listed as outdated.
+  Two independent testers (models) found that such a view over trimmed input could no longer be edited, and was listed as outdated.
+  A [refinement](../crates/language/sql/src/refinements.rs) would have been shorter, but those are given up only under `on_error = 'fail'`, and the view would still have been listed.
 - Stored sums have two more variants, and stored views one more function and one more operator. What earlier releases stored reads unchanged.
