@@ -241,7 +241,7 @@ impl Block {
 /// About the memory that the tallies among the sums of so many `rows` have allocated. It is judged from
 /// an even sample, since sizes are asked for at every version.
 pub(super) fn tally_bytes<'a>(rows: usize, sums_of: impl Fn(usize) -> &'a [ExactSum]) -> usize {
-    const SAMPLED_ROWS: usize = 64;
+    const SAMPLED_ROWS: usize = 32;
     let sample = (0..rows).step_by(rows / SAMPLED_ROWS + 1);
     let (sampled, sums) = (sample.len().max(1), sample.flat_map(sums_of));
     sums.map(ExactSum::tally_bytes).sum::<usize>() * rows / sampled
