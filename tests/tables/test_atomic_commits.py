@@ -81,6 +81,26 @@ def test_no_read_finds_a_rebuilt_relation_empty_or_gone(cluster: Cluster, kind: 
         rebuilding.result()
 
 
+def test_no_transaction_finds_a_rebuilt_stream_empty_while_another_is_rebuilt(cluster: Cluster) -> None:
+    rebuild = "DROP STREAM IF EXISTS {0}; CREATE STREAM {0} (k INT); INSERT INTO {0} VALUES (1)"
+    cluster.sql(rebuild.format("watched"))
+
+    def read() -> None:
+        with cluster.connect() as session:
+            while not rebuilding.done():
+                with suppress(errors.SerializationFailure, errors.UndefinedTable), session.transaction():
+                    session.execute("SET TRANSACTION READ ONLY")
+                    assert session.execute("SELECT k FROM watched").fetchall() == [(1,)]
+
+    with ThreadPoolExecutor(4) as pool:
+        rebuilding = pool.submit(lambda: [cluster.sql(rebuild.format("watched")) for _ in range(60)])
+        readers = [pool.submit(read) for _ in range(3)]
+        while not rebuilding.done():
+            cluster.sql(rebuild.format("beside"), gateway=1)
+        for work in [rebuilding, *readers]:
+            work.result()
+
+
 def test_new_tables_get_their_own_rows_while_others_take_ids(cluster: Cluster, relay: late_gateways.Relay) -> None:
     late_gateways.catch_up(cluster)
     script = "CREATE TABLE slower (v TEXT); INSERT INTO slower VALUES ('slower row')"

@@ -82,6 +82,8 @@ impl Drop for Errand {
 impl Snapshot {
     /// The records of this version that `asked` reads from a stream, or its aggregate of them.
     pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
+        self.with_retries(|| async { self.check_no_half_commit(&asked.rows().view) })
+            .await?;
         let cut = self.pin.state.cut_after(self.version().saturating_sub(1));
         self.client.records_at(asked, cut.map(|it| &**it)).await
     }

@@ -141,6 +141,24 @@ impl Snapshot {
             .await
     }
 
+    /// Fails if this version has the definitions of a commit, and not yet its records for something under `view`.
+    pub(crate) fn check_no_half_commit(
+        &self,
+        view: &skewproof_query::View,
+    ) -> Result<(), ReadError> {
+        let state = &self.pin.state;
+        let is_read = |stream: u64| {
+            let beneath = state.layout.with_sources(Provider::of(state, view.id).view);
+            view.streams().any(|it| it.id == stream)
+                || (beneath.iter()).any(|it| it.logged_streams().contains(&stream))
+        };
+        if (state.commits.behind_catalog()).any(|it| is_read(it.stream)) {
+            let why = "a commit has changed the catalog, and has yet to reach this view";
+            return Err(ReadError::Unavailable(Unavailable(why.into())));
+        }
+        Ok(())
+    }
+
     pub(super) async fn try_read(&self, read: Read<'_>) -> Result<Fetched, ReadError> {
         let Self { client, pin } = self;
         // The view may have been replaced since the statement was bound, or since this version.
@@ -152,12 +170,7 @@ impl Snapshot {
         if state.catalog.successor(&rows.view).is_none() {
             readable(&state, &rows.view)?;
         }
-        if (pin.state.commits.behind_catalog())
-            .any(|it| rows.view.streams().any(|own| own.id == it.stream))
-        {
-            let why = "a commit has changed the catalog, and has yet to reach this view";
-            return Err(ReadError::Unavailable(Unavailable(why.into())));
-        }
+        self.check_no_half_commit(&rows.view)?;
         let cells = (client.remote(pin)).cells(Provider::of(&pin.state, rows.view.id), None)?;
         cells.check_complete()?;
         let rows = pin.state.provided(rows);
