@@ -40,6 +40,8 @@ What enters still follows from a partition's entries alone, so replays, archives
 - For the same reason, a stage for an id that has not been given out holds no other commit back. The first form did, so a replay of the table that got the id could have judged a commit differently. It was found by reading, and at the same time by an independent tester (a model), who lost a confirmed row with it.
 - The catalog changes a version or two before the rows enter, so reads of those tables wait that long. The simulator showed that a second commit can come during that wait, so a version that is still behind its catalog refuses them. Subscriptions do not, and may see a new table empty first.
 
+An independent tester (a model) found that a transaction's read of a stream lacked that last check, and saw a rebuilt stream empty in one read of a hundred. Both kinds of read now share it, and it covers the views beneath a view too.
+
 ## `SERIALIZABLE`
 
 It used to be `REPEATABLE READ` under another name, so two engineers could each see the other on call, and both go off.
@@ -48,6 +50,8 @@ A commit that missed one is refused. Commits enter in the log's order, so every 
 
 As in PostgreSQL, only `SERIALIZABLE` writers count. Counting producers would fail every transaction that reads a live view.
 Refusing writes at that level was the simpler option, but it breaks programs that set it by habit. Guards in the partitions would check by key, but a stream has many partitions, and a predicate has no keys.
+
+An independent tester (a model) got write skew by defining a view before the write. The reads were checked only with the first group, which had no records. Checking them with a later group would leave half a commit whenever they failed, so such a commit is now refused before its first step.
 
 ## What remains
 

@@ -39,6 +39,15 @@ def test_two_transactions_cannot_each_miss_the_write_of_the_other(cluster: Clust
         second.execute(f"{BEGIN}; {read}; {write.replace('#', '2')}; COMMIT")
 
 
+@pytest.mark.parametrize("definition", ["CREATE MATERIALIZED VIEW @_v AS SELECT k FROM @_log", "ALTER TABLE @_other ADD v INT"])
+def test_a_write_whose_reads_could_not_be_checked_with_it_is_refused(cluster: Cluster, definition: str) -> None:
+    name = f"late_{definition.split()[0].lower()}"
+    cluster.sql(f"{SETUP}; CREATE TABLE @_other (k INT)".replace("@", name))
+    with pytest.raises(errors.FeatureNotSupported, match="nothing was saved.*commit that definition separately"):
+        cluster.sql(f"{BEGIN}; SELECT * FROM @; {definition}; {GO_OFF}; COMMIT".replace("@", name).replace("#", "1"))
+    assert cluster.sql(f"SELECT n FROM {name}_count") == [(2,)]
+
+
 def test_a_commit_that_is_overtaken_while_it_is_staged_fails(cluster: Cluster, relay: late_gateways.Relay) -> None:
     cluster.sql("CREATE TABLE east (v TEXT); CREATE TABLE west (v TEXT)")
     late_gateways.catch_up(cluster)

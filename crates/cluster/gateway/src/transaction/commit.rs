@@ -102,6 +102,14 @@ impl Changes {
         let conditions = written.iter().filter_map(Condition::of);
         let conditions = BTreeMap::from_iter(conditions.map(|it| (it.stream.id, it)));
         let groups = Box::pin(in_groups(definitions, written)).await?;
+        // Reads are checked together with the first group, and nothing could take that group back.
+        let has_late_records =
+            (groups.iter().skip(1).flatten()).any(|it| matches!(it, Step::Save(_)));
+        if has_late_records && reads.as_ref().is_some_and(|it| !it.streams.is_empty()) {
+            let why = "a SERIALIZABLE transaction that has read rows cannot write after a definition that \
+                builds a view or alters a table; commit that definition separately";
+            return Err(unsaved(SqlError::new("0A000", why)));
+        }
         // A conflict must show before the first group. All commits claim tables in the same order.
         for condition in conditions.values().filter(|_| groups.len() > 1) {
             Box::pin(turns.take(&self.0.client, condition)).await?;
