@@ -46,6 +46,19 @@ An independent tester (a model) tried it before it landed, and found four faults
 
 The same tester found a fault that only origins could mend. When Debezium repeated an update of a key, its insertion found its own row, which was taken for a second row under a deferrable key. The key's next deletion was then rejected. Now [the origin counts such rows](bug-debezium-stand-ins.md#rows-that-share-a-key), and knows a repeat.
 
+## Statements during a second reading
+
+A second independent tester (a model) deleted rows in SQL while `ADD COLUMN` read the topic again, and 10 of 460 came back. The copier looked for a row and then appended a plain put, and a deletion could come between the two.
+The filling also replaced any row that a statement had updated before.
+
+| Option | Verdict |
+|---|---|
+| Refuse statements during a second reading | A statement that was bound before the `ALTER` can still land during it. |
+| Guard the put by the table's count of records | Steady statements would starve the copier. |
+| **[Claim the table](../crates/cluster/gateway/src/transaction/hold.rs) for one fetch** | Chosen. Statements wait their turn, and the entry enters only if the claim is intact, so a paused copier can undo nothing. |
+
+The guard covers the whole entry, because the offsets and origins must not enter without their rows. A change that only fills added columns is now passed over if its row differs from it in any other.
+
 ## What it cannot know
 
 Each of these puts a row in the rejects.

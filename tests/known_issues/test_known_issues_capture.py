@@ -29,3 +29,9 @@ def test_a_row_returns_when_a_newcomer_leaves_its_deferrable_key_again(cluster: 
     deletion: dict[str, object] = {"op": "d", "before": {"id": 1, "v": 2}}
     events = [at(put(1), 1, 1), at(put(2), 2, 2), at(deletion, 2, 3), {"op": "c", "after": {"id": 2, "v": 1}}]
     check_captured(cluster, kafka, "INT", ", replica_identity = 'full'", events, [("1",), ("1",)])
+
+
+@known_issue("a table with its source's own version column does not count the rows that share a key")
+def test_a_versioned_table_keeps_a_row_that_took_a_deferrable_key(cluster: Cluster, kafka: Kafka) -> None:
+    events = [put(2), put(1), {"op": "d", "before": {"id": 1, "v": 2}}]
+    check_captured(cluster, kafka, "INT", ", replica_identity = 'full', version_column = 'v'", events, [("1",)])

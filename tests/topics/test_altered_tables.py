@@ -2,6 +2,7 @@
 
 import json
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import psycopg
 import pytest
@@ -190,6 +191,40 @@ def test_an_added_column_is_filled_from_the_topic_and_undoes_no_statement(cluste
     cluster.await_rows(f"SELECT max(id) FROM {table}", [(5,)])
     assert cluster.sql(f"SELECT id, n, w FROM {table} ORDER BY id") == [(1, 2, 7), (3, 9, None), (5, 1, 1)]
     assert cluster.sql(f"SELECT kafka_offset FROM {table}_rejected") == [(4,)]
+
+
+def test_an_added_column_spares_a_row_that_a_statement_has_updated(cluster, kafka):
+    topic = Changes(kafka)
+    topic.send([(key, {"id": key, "n": 1, "w": 7}) for key in (1, 2)])
+    table = topic.table(cluster, "id INT PRIMARY KEY, n INT")
+    topic.await_copied(cluster, table)
+    cluster.sql(f"UPDATE {table} SET n = 9 WHERE id = 1")
+    cluster.sql(f"ALTER TABLE {table} ADD w INT")
+    cluster.await_rows(f"SELECT w FROM {table} WHERE id = 2", [(7,)])
+    assert cluster.sql(f"SELECT n, w FROM {table} WHERE id = 1") == [(9, None)]
+
+
+def test_no_row_returns_that_is_deleted_while_an_added_column_is_filled(cluster, kafka):
+    topic, count, deleted = Changes(kafka), 40_000, set()
+    topic.send([(key, {"id": key, "w": 7}) for key in range(count)])
+    table = topic.table(cluster, "id INT PRIMARY KEY")
+    topic.await_copied(cluster, table)
+
+    def delete(firsts):
+        with cluster.connect() as session:
+            for first in firsts:
+                if session.execute(f"SELECT FROM {table} WHERE id = {count}").fetchall():
+                    return
+                keys = range(first, count, 2000)
+                session.execute(f"DELETE FROM {table} WHERE id IN {tuple(keys)}")
+                deleted.update(keys)
+
+    cluster.sql(f"ALTER TABLE {table} ADD w INT")
+    topic.send([(count, {"id": count, "w": 7})])
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(delete, [range(at, 1000, 4) for at in range(4)]))
+    cluster.await_rows(f"SELECT max(id) FROM {table}", [(count,)])
+    assert cluster.sql(f"SELECT id, w FROM {table} ORDER BY id") == [(key, 7) for key in range(count + 1) if key not in deleted]
 
 
 def test_a_column_that_takes_a_dropped_ones_name_stays_empty_when_another_is_added(cluster, kafka):

@@ -187,7 +187,10 @@ impl Client {
         let origins = state.catalog.origins_of(known);
         let fits = |it: &Request| {
             let own = origins.filter(|origins| origins.id == it.stream);
-            own.unwrap_or(known).fits(it.schema())
+            matches!(
+                it.producer(),
+                Producer::Guarded(skewproof_input::Guard::Held(..))
+            ) || own.unwrap_or(known).fits(it.schema())
         };
         if !requests().all(fits) {
             let why = format!("the records do not fit the columns of \"{}\"", known.name);

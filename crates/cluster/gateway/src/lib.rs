@@ -92,7 +92,8 @@ pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
 pub use crate::transaction::{
-    Changes, Draft, OwnRecord, OwnRows, RowsRead, Savepoint, Turns, Unfinished, Writer, is_conflict,
+    Changes, Draft, Hold, OwnRecord, OwnRows, RowsRead, Savepoint, Turns, Unfinished, Writer,
+    is_conflict,
 };
 
 const LOG_UNCONFIRMED: &str = "no coordinator has decided anything since this gateway started";

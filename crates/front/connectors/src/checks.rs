@@ -46,6 +46,8 @@ impl<'a> Checks<'a> {
             return Ok(None);
         };
         let columns = messages.iter().flat_map(|it| it.doubts.columns());
+        let fills = messages.iter().any(|it| it.doubts.applied_slots.is_some());
+        let columns = columns.chain((0..table.deleted_column()).filter(|_| fills));
         let columns = Vec::from_iter(BTreeSet::from_iter(columns.chain(table.version)));
         let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
         let (batch, faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
@@ -74,7 +76,7 @@ impl<'a> Checks<'a> {
     }
 
     /// `rows` must have [`Self::columns`] after all that came before these messages. Returns whether any
-    /// was rejected.
+    /// was rejected or passed over.
     pub fn judge(mut self, mut rows: Rows, stream: &Stream) -> bool {
         let version = stream.table.as_ref().and_then(|it| it.version);
         let version = version.and_then(|at| self.columns.binary_search(&at).ok());
@@ -96,6 +98,19 @@ impl<'a> Checks<'a> {
             if let Some(why) = fault {
                 change.message.reject(why);
                 return false;
+            }
+            let slots = (change.message.doubts.applied_slots)
+                .filter(|_| version.is_none() && !change.is_deletion);
+            if let Some((row, slots)) = row.zip(slots) {
+                // A statement has written the row since, unless it lacks only the added columns.
+                let is_kept = |(at, column): (usize, &usize)| {
+                    row[at] == change.values[at]
+                        || (row[at].is_null() && stream.slot(*column) >= slots)
+                };
+                if !self.columns.iter().enumerate().all(is_kept) {
+                    change.message.is_passed_over = true;
+                    return false;
+                }
             }
             match (loses, change.is_deletion && !has_lsn) {
                 (true, _) => {}

@@ -345,7 +345,7 @@ impl Copier {
         Ok(claims.iter().flatten().all(|it| is_granted(it, &saved)))
     }
 
-    /// Returns false if the copier was stopped first.
+    /// Returns false if the copier was stopped first, or if a table that it held has changed.
     fn save_gathered(&self, gathering: &mut Gathering, stop: &Stop) -> Result<bool> {
         let sorted = (gathering.stretches()).map(|it| it.take(&self.stream, &self.rejects));
         let mut sorted = sorted.collect::<Result<Vec<_>>>()?;
@@ -359,7 +359,11 @@ impl Copier {
         if self.stream.table.as_ref().is_some_and(Table::is_ordered) {
             good = vec![good.into_iter().flatten().collect()];
         }
-        Ok(self.save(&bad, stop) && self.save(&good, stop))
+        Ok(self.save(&bad, stop)
+            && match gathering.hold.take() {
+                Some(hold) => self.runtime.block_on(hold.save(good.concat())),
+                None => self.save(&good, stop),
+            })
     }
 
     /// Whether this is a table whose rows depend on the order in which its topic is copied.
@@ -405,7 +409,7 @@ impl Copier {
             return Ok(());
         };
         let mut messages = gathering.messages();
-        self.runtime.block_on(async {
+        gathering.hold = self.runtime.block_on(async {
             if ledger.must_forget(&messages) {
                 self.until_shown(topic).await?;
                 ledger.forget();
@@ -416,11 +420,17 @@ impl Copier {
             ledger.judge(&mut messages, holes::now().as_millis() as u64);
             messages.retain(|it| it.needs_row);
             let keys = Vec::from_iter(messages.iter().filter_map(|it| it.key()));
+            // Where rows have versions, a deletion outranks a repeated put.
+            let is_ordered = self.stream.table.as_ref().is_some_and(Table::is_ordered);
+            let hold = match is_ordered && !keys.is_empty() {
+                true => Some(self.client.hold(&self.stream).await?),
+                false => None,
+            };
             let rows = rows::existing(&self.client, &self.stream, &keys).await?;
             for it in messages {
                 it.is_passed_over = it.key().is_none_or(|key| !rows.contains_key(key));
             }
-            anyhow::Ok(())
+            anyhow::Ok(hold)
         })?;
         gathering.ledger = Some(ledger);
         Ok(())

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
+use skewproof_gateway::Hold;
 use skewproof_http::Scales;
 use skewproof_query::Stream;
 
@@ -57,6 +58,8 @@ pub struct Gathering {
     voiced: BTreeSet<&'static str>,
     /// Present for a table.
     pub ledger: Option<Ledger>,
+    /// Present while what has been gathered depends on which rows the table has.
+    pub hold: Option<Hold>,
 }
 
 impl Gathering {
@@ -67,6 +70,7 @@ impl Gathering {
             records: Records::default(),
             voiced: BTreeSet::new(),
             ledger: None,
+            hold: None,
         }
     }
 

@@ -176,7 +176,7 @@ impl Appender {
 
     /// The same, without waiting for the outcome. A request that `is_in_turn` is appended only once the
     /// partition's earlier such requests are saved or have failed, or else behind them in one entry.
-    /// A [stage](crate::Stage) gets an entry of its own, at once.
+    /// A [stage](crate::Stage) or a [held](Guard::Held) request gets an entry of its own, at once.
     pub fn submit(
         &self,
         partition: u32,
@@ -186,6 +186,7 @@ impl Appender {
         let records: Vec<Request> = records.into_iter().map(Into::into).collect();
         let first = records.first().map(Request::producer);
         let is_stage = matches!(first, Some(Producer::Guarded(Guard::Stage(_))));
+        let is_held = matches!(first, Some(Producer::Guarded(Guard::Held(..))));
         let bytes = records.iter().map(|it| it.bytes).sum::<usize>();
         // A stage's head does not count against the limit of its records.
         let bytes = bytes - if is_stage { records[0].bytes } else { 0 };
@@ -218,7 +219,7 @@ impl Appender {
                 is_in_turn,
             },
         };
-        match is_stage {
+        match is_stage || is_held {
             true => (self.alone.send((partition, waiting))).map_err(|_| stopped())?,
             false => queue.send(waiting).map_err(|_| stopped())?,
         }

@@ -148,7 +148,11 @@ impl Claims {
                 self.open.retain(|it| it.claim.id != id);
                 None
             }
-            Guard::Continued | Guard::Void | Guard::Stage(_) | Guard::EndStage { .. } => None,
+            Guard::Continued
+            | Guard::Void
+            | Guard::Stage(_)
+            | Guard::EndStage { .. }
+            | Guard::Held(..) => None,
         }
     }
 

@@ -50,6 +50,8 @@ pub enum Guard {
         /// Whether its records enter, or are discarded.
         enters: bool,
     },
+    /// The rest of its entry enters only if the claim with this id and round is intact. It has no records.
+    Held(u64, u32),
 }
 
 /// Asks readers to notice records of some keys, and to have other commits of those keys wait.

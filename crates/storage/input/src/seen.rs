@@ -78,7 +78,17 @@ impl Seen {
         let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
         let is_repeat = runs.any(|run| run.producer.is_unnumbered())
             && (self.note_entry(entry.stamp.id) | claims.note_void(&entry));
+        let mut verdicts = BTreeMap::new();
         match entry.guard() {
+            Some((table, &Guard::Held(id, round))) => {
+                let (blank, claim) = (StreamSeen::default(), Some((id, round)));
+                let at = (self.streams.get(&table).unwrap_or(&blank)).moment(table, entry.stamp);
+                let commit = Guard::Commit { since: 0, claim };
+                match (!is_repeat).then(|| claims.judge(&commit, at)).flatten() {
+                    Some(Verdict::Unchanged) => verdicts.insert((0, 0), Verdict::Unchanged),
+                    verdict => return Fresh::of_verdict(table, entry.stamp, verdict),
+                };
+            }
             Some((table, Guard::Stage(stage))) => {
                 let blank = StreamSeen::default();
                 let at = (self.streams.get(&table).unwrap_or(&blank)).moment(table, entry.stamp);
@@ -93,7 +103,6 @@ impl Seen {
             }
             _ => {}
         }
-        let mut verdicts = BTreeMap::new();
         let note = |at: usize| {
             let stream = self.streams.entry(entry.sections[at].stream).or_default();
             let position = stream.tally.records.total();

@@ -136,3 +136,30 @@ fn a_void_entry_stays_out_however_late_it_lands() -> anyhow::Result<()> {
     assert!(!partition.log(put(1, Producer::ALL)?)?);
     Ok(())
 }
+
+#[test]
+fn a_held_entry_enters_whole_and_only_if_nothing_has_since_its_claim() -> anyhow::Result<()> {
+    for is_overtaken in [false, true] {
+        let mut partition = Partition::default();
+        partition.log(put(0, Producer::ALL)?)?;
+        partition.log(claim(0, 1)?)?;
+        if is_overtaken {
+            partition.log(put(0, Producer::ALL)?)?;
+        }
+        let head = Records::none(TABLE, Producer::Guarded(Guard::Held(0, 1)));
+        let beside = Records {
+            stream: TABLE + 2,
+            ..put(0, Producer::ALL)?
+        };
+        let stamp = Stamp {
+            id: 100,
+            time_micros: 0,
+        };
+        let entry = pack_stamped(&[head, put(0, Producer::ALL)?, beside], stamp)?;
+        let Partition { seen, claims, .. } = &mut partition;
+        let entered = seen.admit_under(entry.clone(), claims)?.records();
+        assert_eq!(entered, if is_overtaken { 0 } else { 2 });
+        assert_eq!(seen.admit_under(entry, claims)?.records(), 0);
+    }
+    Ok(())
+}

@@ -12,6 +12,7 @@
 mod commit;
 mod conflicts;
 mod draft;
+mod hold;
 mod joint;
 mod order;
 mod own_rows;
@@ -34,6 +35,7 @@ pub use self::conflicts::{RowsRead, is_conflict};
 pub use self::draft::Draft;
 use self::draft::{Definition, Tried};
 pub(crate) use self::draft::{Targets, check_targets};
+pub use self::hold::Hold;
 pub use self::own_rows::{OwnRecord, OwnRows};
 pub use self::turns::Turns;
 pub use self::unfinished::Unfinished;

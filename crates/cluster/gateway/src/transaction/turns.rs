@@ -32,23 +32,34 @@ pub struct Turns {
     reruns: u32,
 }
 
-struct Turn {
-    client: Client,
-    table: u64,
+pub(super) struct Turn {
+    pub client: Client,
+    pub table: u64,
     partition: u32,
-    claim: Arc<Claim>,
-    round: u32,
-    is_open: bool,
+    pub claim: Arc<Claim>,
+    pub round: u32,
+    pub is_open: bool,
 }
 
 impl Turn {
+    pub fn new(client: &Client, table: &Stream, claim: Arc<Claim>) -> Self {
+        Self {
+            client: client.clone(),
+            table: table.id,
+            partition: client.guarded_home(table),
+            claim,
+            round: 0,
+            is_open: true,
+        }
+    }
+
     fn log(&self, guard: Guard) -> Result<Saving, Refusal> {
         let request = Records::none(self.table, Producer::Guarded(guard));
         (self.client.0.appender).submit(self.partition, vec![request], false)
     }
 
     /// Logs the claim. `None` if a fault hides the verdict.
-    async fn renew(&mut self) -> Option<(Receipt, Verdict)> {
+    pub async fn renew(&mut self) -> Option<(Receipt, Verdict)> {
         self.round += 1;
         let saving = self
             .log(Guard::Claim(self.claim.clone(), self.round))
@@ -117,14 +128,10 @@ impl Turns {
         let (stream, table) = (&condition.stream, condition.stream.id);
         let turn = match self.claims.entry(table) {
             Entry::Occupied(turn) => turn.into_mut(),
-            Entry::Vacant(place) => place.insert(Turn {
-                client: client.clone(),
-                table,
-                partition: client.guarded_home(stream),
-                claim: Arc::new(condition.claim(client.0.endpoint.unique()).await),
-                round: 0,
-                is_open: true,
-            }),
+            Entry::Vacant(place) => {
+                let claim = condition.claim(client.0.endpoint.unique()).await;
+                place.insert(Turn::new(client, stream, Arc::new(claim)))
+            }
         };
         while self.deadline.is_none_or(|it| Instant::now() < it) {
             let started = Instant::now();

@@ -39,6 +39,8 @@ pub struct Doubts {
     pub absent: Vec<usize>,
     /// Some values of the row that leaves, if it is the first half of an update of a key in PostgreSQL.
     pub old_row: Vec<(usize, Value)>,
+    /// How many slots the table had when it was applied, if it comes again only to fill later ones.
+    pub applied_slots: Option<usize>,
     /// What nothing can settle. It is applied, and the rejects say this once.
     pub suspicion: Option<&'static str>,
 }
@@ -60,6 +62,7 @@ impl Doubts {
             || self.identity.is_some()
             || !self.absent.is_empty()
             || !self.old_row.is_empty()
+            || self.applied_slots.is_some()
     }
 
     /// The columns that [`Self::confirmed_by`] needs.

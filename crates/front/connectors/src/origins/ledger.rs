@@ -143,7 +143,10 @@ impl Ledger {
                 let is_unsaid = |it: &_| self.voiced.insert((new.origin.partition, *it));
                 let notice = notice.filter(|_| !message.is_bad()).filter(is_unsaid);
                 message.notice = notice.or(message.notice);
+                let only_fills = matches!(verdict, Verdict::Repeat) && !self.has_own_version;
                 self.carry_out(verdict, message, &mut new);
+                let filled = old.filter(|it| only_fills && it.reading >= self.redeclared);
+                message.doubts.applied_slots = filled.map(|it| it.slots);
                 if let Some(old) = old.filter(|it| new.is_spared && it.has_row()) {
                     expected.insert(key, new.spared(&old));
                 }
