@@ -72,6 +72,7 @@ These twelve explain most of the design. Read them in this order.
 - [Fewer passes over a record](fewer-passes.md): late decoding, routing in columns, and larger entries.
 - [One open request for all of a producer's batches](ingest-channels.md): channels, and why they gained less than their system calls promised.
 - [What a version costs](cost-of-a-version.md): huge pages, the time between cuts, and each role beside its roofline.
+- [What an event costs](cost-of-an-event.md): plain bodies, what else was tried, and why half the cores was missed.
 - [Several workers in one process](workers-in-one-process.md): parcels, shared threads, and what must treat them as failing together.
 - [The stages of staleness](stages-of-staleness.md): where a version's time goes, what collapsing memory stalled, and the first runs of an old view.
 - [Why an old view is stale](old-views.md): the work that grew with a view's age.
