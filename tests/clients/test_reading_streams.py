@@ -108,10 +108,13 @@ def test_a_user_who_may_only_read_views_sees_no_records(tmp_path: Path) -> None:
 def test_old_records_with_nan_are_above_every_bound(tmp_path: Path, options: str) -> None:
     with Cluster(tmp_path, *FLAGS, workers=1) as cluster:
         cluster.sql(f"CREATE STREAM s (cpu FLOAT8) {options}; CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM s")
+        cluster.sql("CREATE STREAM later (n INT)")
         for sequence, cpu in enumerate([-math.nan, 1.0, 2.0]):
             cluster.produce("s", "p", 2 * sequence, arrow(pa.table({"cpu": [cpu, 0.0]})), ARROW)
             cluster.await_rows("SELECT * FROM v", [(2 * sequence + 2,)])
             [(version,)] = cluster.sql("SELECT current_version()")
+            # An earlier checkpoint may have the records already, and no other is taken without new input.
+            cluster.sql("INSERT INTO later VALUES (1)")
             cluster.await_rows(f"SELECT min(version) >= {version} FROM skewproof.checkpoints", [(True,)])
         for condition in "cpu = 'NaN'", "cpu > 100":
             assert cluster.sql(f"SELECT count(*) FROM s WHERE {condition}") == [(1,)], condition
