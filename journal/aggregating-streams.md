@@ -25,4 +25,6 @@ CPU-seconds of all roles, for 10 million records, in builds with assertions on a
 
 ## What is left
 
+**The aim of 1 CPU-second was seen only for `count(*)`**, and the host's load changed these figures twofold between runs. With thousands of groups, most of the time goes to cache misses on states.
+
 A router sends its buckets once they take 12 MiB, so millions of groups are hardly combined before the gateway. Aggregates that workers cannot compute, such as percentiles, still fetch every record.
