@@ -13,7 +13,8 @@ The engine could already replace a view with no gap. Nothing worked out when to.
 | The command line compares texts | It cannot see a sink's secrets or options that `ALTER` has changed, and dbt would need a second copy in Jinja. |
 | **The gateway, as `EXPLAIN DEFINITIONS`** | Chosen. It is a pure function of the catalog and the script, and tries each statement on a copy, so the dry run is the real compiler. Both clients only run what it prints. |
 
-Statements that fail are tried again after the others. That finds an order without a second resolver of names.
+At first the order came only from trying failed statements again. A tester (a model) showed that a new reader with `*` then went first, and held its source to the old columns for good.
+So sources now go first. The retries remain, for a view that loses a column together with its readers.
 
 `apply` drops nothing. A folder cannot say whether a view that it lacks was deleted or is another team's, and a dropped view may be the only record of trimmed input.
 

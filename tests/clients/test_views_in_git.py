@@ -161,3 +161,14 @@ def test_dbt_deploys_an_edited_model_with_no_gap(tmp_path: Path, webhook: Webhoo
         dbt("run", "--full-refresh")
         assert cluster.sql(IDENTITIES) == before and cluster.sql("SELECT * FROM regions") == [("east", 1)]
         assert "on_error = 'skip'" in command(cluster, "dump").stdout
+
+
+def test_a_source_gains_a_column_before_its_readers_and_loses_one_after_them(tmp_path: Path) -> None:
+    file, reader = tmp_path / "all.sql", "CREATE MATERIALIZED VIEW a AS SELECT DISTINCT {} FROM spending"
+    wider = SPENDING.replace(" FROM", ", count(*) AS n FROM")
+    with Cluster(tmp_path / "cluster") as cluster:
+        cluster.sql(f"{SOURCES}; {SPENDING}; INSERT INTO orders VALUES (1, 10)")
+        file.write_text(f"{reader.format('*')}; {wider}")
+        assert len(apply(cluster, file)) == 2 and cluster.sql("SELECT * FROM a") == [(1, 10, 1)]
+        file.write_text(f"{SPENDING}; {reader.format('spent')}")
+        assert len(apply(cluster, file)) == 2 and cluster.sql("SELECT * FROM a") == [(10,)]

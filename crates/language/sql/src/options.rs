@@ -40,6 +40,11 @@ pub(crate) fn with(
 
 /// The settings that turn the default options into these.
 pub(crate) fn settings(options: ViewOptions) -> Vec<ast::SqlOption> {
+    changes(ViewOptions::default(), options)
+}
+
+/// The settings that turn the `old` options into the `new`.
+pub(crate) fn changes(old: ViewOptions, new: ViewOptions) -> Vec<ast::SqlOption> {
     let texts = |it: ViewOptions| {
         let ViewOptions {
             on_error,
@@ -52,14 +57,15 @@ pub(crate) fn settings(options: ViewOptions) -> Vec<ast::SqlOption> {
             ("on_error", on_error.to_string()),
             ("priority", priority.to_string()),
             ("replicas", replicas.to_string()),
-            ("memory_limit", memory_limit.unwrap_or_default().to_string()),
+            (
+                "memory_limit",
+                memory_limit.map_or("none".into(), |it| it.to_string()),
+            ),
             ("history", history.to_string()),
         ]
     };
-    let pairs = texts(options)
-        .into_iter()
-        .zip(texts(ViewOptions::default()));
-    let changed = pairs.filter(|(own, default)| own != default);
+    let pairs = texts(new).into_iter().zip(texts(old));
+    let changed = pairs.filter(|(new, old)| new != old);
     Vec::from_iter(changed.map(|((name, value), _)| ast::SqlOption::KeyValue {
         key: name.into(),
         value: ast::Expr::value(ast::Value::SingleQuotedString(value)),

@@ -3,9 +3,10 @@
 //! **Invariant:** the printed statements need no change, and a script needs none once its statements have been run.
 //! Nothing is ever dropped, so what the script does not name stays as it is.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::ControlFlow;
 
-use sqlparser::ast::SqlOption;
+use sqlparser::ast::{self, SqlOption};
 
 use super::destination::shown;
 use super::stream_text::StreamText;
@@ -13,7 +14,7 @@ use super::{Catalog, Define, SinkStatement, view_definition};
 use crate::definition::{Definition, ViewDefinition};
 use crate::{
     OUTBOX, SqlError, Stream, View, ViewOptions, contain_definition, metrics, options,
-    quote_identifier, tokens, topic, within_effort,
+    quote_identifier, syntax, time_windows, tokens, topic, walk, within_effort,
 };
 
 /// A statement for each thing that users have created, by kind and then by name.
@@ -38,48 +39,18 @@ pub fn definitions(catalog: &Catalog) -> Result<Vec<String>, SqlError> {
     Ok(all)
 }
 
-/// The options in which `new` differs from `old`, as `WITH` and `SET` take them.
-fn differences(old: ViewOptions, new: ViewOptions) -> Vec<String> {
-    let texts = |it: ViewOptions| {
-        let limit = it
-            .memory_limit
-            .map_or("none".into(), |bytes| format!("{bytes} bytes"));
-        [
-            format!("history = '{}'", it.history),
-            format!("memory_limit = '{limit}'"),
-            format!("on_error = '{}'", it.on_error),
-            format!("priority = '{}'", it.priority),
-            format!("replicas = '{}'", it.replicas),
-        ]
-    };
-    let old = texts(old);
-    texts(new)
-        .into_iter()
-        .filter(|it| !old.contains(it))
-        .collect()
+fn list(options: &[SqlOption]) -> String {
+    Vec::from_iter(options.iter().map(SqlOption::to_string)).join(", ")
 }
 
 /// A view's text does not follow `ALTER ... SET`.
 fn with_present_options(catalog: &Catalog, view: &View) -> Result<String, SqlError> {
-    let (text, present) = (view_definition(&view.sql)?, catalog.options(view.id));
+    let (mut text, present) = (view_definition(&view.sql)?, catalog.options(view.id));
     if options::with(ViewOptions::default(), &text.options)? == present {
         return Ok(view.sql.clone());
     }
-    let list = |before: &str, items: Vec<String>| match items.is_empty() {
-        true => String::new(),
-        false => format!("{before}({})", items.join(", ")),
-    };
-    let columns = text
-        .column_names
-        .iter()
-        .map(|it| quote_identifier(it).to_string());
-    Ok(format!(
-        "CREATE MATERIALIZED VIEW {}{}{} AS {}",
-        quote_identifier(&view.name),
-        list(" ", columns.collect()),
-        list(" WITH ", differences(ViewOptions::default(), present)),
-        text.query
-    ))
+    text.options = options::settings(present);
+    super::readers::statement(&view.name, &text)
 }
 
 /// One statement of a script.
@@ -95,19 +66,11 @@ pub fn statements_for(
     script: &str,
     check_time: impl Fn() -> Result<(), SqlError>,
 ) -> Result<Vec<String>, SqlError> {
-    let (mut waiting, mut names) = (Vec::new(), BTreeSet::new());
-    add_wanted(script, &mut waiting)?;
-    for wanted in &waiting {
-        let (is_sink, name) = wanted.name()?;
-        if !names.insert((is_sink, name.to_owned())) {
-            return Err(SqlError::new(
-                "42710",
-                format!("\"{name}\" is defined twice"),
-            ));
-        }
-    }
+    let mut wanted = Vec::new();
+    add_wanted(script, &mut wanted)?;
+    let mut waiting = sources_first(wanted)?;
     let (mut trial, mut statements) = (catalog.clone(), Vec::new());
-    // A statement may need a later one, so those that fail are tried again while any other succeeds.
+    // A view can lose a column only after its readers have, so those that fail are tried again while any other succeeds.
     while !waiting.is_empty() {
         let (before, mut errors) = (waiting.len(), Vec::new());
         for wanted in std::mem::take(&mut waiting) {
@@ -149,6 +112,57 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
     Ok(())
 }
 
+/// The names that a query may use for relations.
+struct Sources(BTreeSet<String>);
+
+impl ast::Visitor for Sources {
+    type Break = ();
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        let subquery = time_windows::as_subquery(factor).ok().flatten();
+        if let ast::TableFactor::Table { name, .. } = factor {
+            self.0.extend(syntax::relation_name(name));
+        }
+        subquery.map_or(ControlFlow::Continue(()), |it| walk::nodes(&it, self))
+    }
+}
+
+/// Puts each statement after those for what it reads, since a reader would hold its source to the old columns.
+/// Statements that seem to read each other keep their order.
+fn sources_first(all: Vec<Wanted>) -> Result<Vec<Wanted>, SqlError> {
+    let mut places = BTreeMap::new();
+    for (place, wanted) in all.iter().enumerate() {
+        let key @ (_, name) = wanted.name()?;
+        if places.insert(key, place).is_some() {
+            return Err(SqlError::new(
+                "42710",
+                format!("\"{name}\" is defined twice"),
+            ));
+        }
+    }
+    let (mut readers, mut awaited) = (vec![Vec::new(); all.len()], vec![0; all.len()]);
+    for (place, wanted) in all.iter().enumerate() {
+        let sources = wanted.sources();
+        let sources = sources
+            .iter()
+            .filter_map(|it| places.get(&(false, it.as_str())));
+        for &source in sources.filter(|it| **it != place) {
+            readers[source].push(place);
+            awaited[place] += 1;
+        }
+    }
+    let mut ready = BTreeSet::from_iter((0..all.len()).filter(|it| awaited[*it] == 0));
+    let (mut rest, mut sorted) = (BTreeMap::from_iter(all.into_iter().enumerate()), Vec::new());
+    while let Some(place) = ready.pop_first() {
+        sorted.extend(rest.remove(&place));
+        for &reader in &readers[place] {
+            awaited[reader] -= 1;
+            ready.extend((awaited[reader] == 0).then_some(reader));
+        }
+    }
+    Ok(sorted.into_iter().chain(rest.into_values()).collect())
+}
+
 fn only_create() -> SqlError {
     SqlError::new(
         "42601",
@@ -165,6 +179,20 @@ impl Wanted {
             Definition::Sink(SinkStatement::Create { name, .. }) => Ok((true, name)),
             _ => Err(only_create()),
         }
+    }
+
+    fn sources(&self) -> BTreeSet<String> {
+        let mut sources = Sources(BTreeSet::new());
+        match &self.definition {
+            Definition::View(view) | Definition::PlainView(view) => {
+                let _ = walk::nodes(&view.query, &mut sources);
+            }
+            Definition::Sink(SinkStatement::Create { view, .. }) => {
+                sources.0.extend([view.clone()])
+            }
+            _ => {}
+        }
+        sources.0
     }
 
     /// The statement that `catalog` needs, if any, and the catalog after it.
@@ -212,7 +240,7 @@ impl Wanted {
                     let why = format!("the sink follows \"{}\": drop it first", old.view);
                     return Err(SqlError::new("55000", why));
                 }
-                let options = Vec::from_iter(options.iter().map(SqlOption::to_string)).join(", ");
+                let options = list(options);
                 Ok(Some(format!(
                     "ALTER SINK {} SET ({options})",
                     quote_identifier(name)
@@ -259,7 +287,7 @@ impl Wanted {
         )?;
         let (name, changes) = (
             quote_identifier(&old.name),
-            differences(present, wanted).join(", "),
+            list(&options::changes(present, wanted)),
         );
         Ok((wanted != present).then(|| format!("ALTER MATERIALIZED VIEW {name} SET ({changes})")))
     }
