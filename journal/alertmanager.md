@@ -44,6 +44,8 @@ An independent tester (a model) broke the promises in three ways, against a real
 | All alerts were resolved when a replacement renamed the label's column. | Their rows now had other labels. | A row without a label's column holds the alerts in the same way. |
 | A gateway that was cut off fired again what its successor had resolved. | Sinks have no lease, because a webhook can recognise a repeat. To Alertmanager, a repeat of a resolved alert is a new one. | A pager that gets no new versions asks Alertmanager first, and repeats only what that still has. Falling silent instead would let every alert expire in an outage. |
 
+The third fix at first judged by the sink's own version, which also stands still while its view is suspended. A restarted Alertmanager was then never told again. It now judges by the cluster's newest version.
+
 ## What remains
 
 - A successor repeats the resolutions of the last five minutes. In a group that still has other firing alerts, Alertmanager may list one as resolved again. Prometheus does that for fifteen.

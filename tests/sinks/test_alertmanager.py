@@ -128,6 +128,10 @@ def test_a_view_that_fails_raises_an_alert_and_resolves_none(cluster: Cluster, m
     cluster.sql(f"INSERT INTO {rule.name}_hosts SELECT i::text, 0, 1 FROM generate_series(1, 2000) i")
     suspend(cluster, rule.name)
     eventually(lambda: pages.of(alertname=TROUBLE) == [*ONCE, "firing"])
+    # Alertmanager forgets its alerts, and must be told again although the view cannot be read.
+    manager.stop()
+    manager.__enter__()
+    eventually(lambda: manager.firing(rule.name) and manager.firing(TROUBLE))
     resume(cluster, rule.name)
     eventually(lambda: pages.of(alertname=TROUBLE) == ONCE * 2)
     rule.settle(pages)

@@ -15,6 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use skewproof_control::Version;
 use skewproof_query::{Alerting, Destination, Sink};
 use tokio::time::{Instant, sleep};
 
@@ -75,6 +76,8 @@ struct Pager {
     started: Instant,
     /// The newest version known, and since when it has been.
     reached: (Moment, Instant),
+    /// The same for the cluster's newest version, which goes on while the view cannot be read.
+    heard: (Version, Instant),
     in_touch_from: Instant,
     trouble: Option<(Timing, String)>,
 }
@@ -108,6 +111,7 @@ impl Pager {
             is_new: true,
             started: Instant::now(),
             reached: (Moment::default(), Instant::now()),
+            heard: (0, Instant::now()),
             in_touch_from: Instant::now(),
             trouble: None,
         }
@@ -137,17 +141,13 @@ impl Pager {
                     self.note_firing(inherited, &tag, &common, rule);
                 }
                 if now.version > self.reached.0.version {
-                    if self.reached.1.elapsed() > TOUCH {
-                        self.in_touch_from = Instant::now() + TOUCH;
-                    }
                     self.reached = (now, Instant::now());
                 }
                 self.note_firing(firing, &tag, &common, rule);
             }
             self.note_trouble(trouble, &tag, &common, sink, rule);
             let checked = Instant::now();
-            let is_in_touch = self.reached.1.elapsed() <= TOUCH && self.in_touch_from <= checked;
-            if !is_in_touch {
+            if !self.is_in_touch(sinks.client.0.control.state().head(), checked) {
                 self.put_off_resolved(sinks, sink, url, checked).await;
             }
             let failure = self.send(sinks, sink, url, checked).await.err();
@@ -157,6 +157,17 @@ impl Pager {
             runner.note_pager(url, failure.map(|why| format!("{host}: {why}")));
             sleep(pause).await;
         }
+    }
+
+    /// Notes the cluster's newest version.
+    fn is_in_touch(&mut self, head: Version, now: Instant) -> bool {
+        if now - self.heard.1 > TOUCH {
+            self.in_touch_from = now + TOUCH;
+        }
+        if head > self.heard.0 {
+            self.heard = (head, now);
+        }
+        self.in_touch_from <= now
     }
 
     /// Notes that just these of the view's alerts are firing.
