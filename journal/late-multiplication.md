@@ -58,6 +58,9 @@ The model's crowd is an eighth of the real one, but it has as many cells. A vers
 [`mirrors.rs`](../crates/engine/serve/tests/reads/mirrors.rs) checks that what a version sends does not grow with the crowd, and compares crowds with a brute-force model under deletions, negative sums, freezing and lost cells.
 Any followed group outside a threshold is mirrored, however few there are, so the random tests and the simulator meet mirrors in their small views too. One random test draws only such tops.
 
+We planted eleven faults, and those tests caught five. They missed a newly heavy key, a skip bound kept after mirroring, a vanished part's formula, a NULL part's nomination, a replaced cell's terms, and rounding beyond 2^53.
+Two tests were then added for the skip bound and the vanished part.
+
 ## Smaller changes
 
 None of these was timed by itself.
@@ -66,3 +69,34 @@ None of these was timed by itself.
 - **A large slice is opened by its index.** A cell gave up its index beyond 16,384 rows, so a hot job's top 20 scanned the whole view, which the study saw as a spike of 323 ms. The limit is now a quarter of the cell, up to one page of a scan.
   A slice that is still too large is refused by its chain's length, where the chain used to be walked first.
 - **A reader that lags looks at each changed row once.** It used to look again for each version that it had missed, so that catching up cost as much as keeping up.
+
+## At full size
+
+    skewproof bench --feed lifecycle --sample-above 0 --check-rows 1000 --workers 10 --worker-threads 20 --seconds 120 --shift-every 30 --seed SEED --view VIEW FLAGS
+
+These are single runs on a quiet virtual machine with 32 AMD EPYC cores. All were exact on their samples. The build was 6bb471c0 with **one change that is not merged**, which the next section describes.
+The figures in brackets are [earlier ones](figures-of-one-commit.md), from shorter runs with other seeds. The two builds did not take turns, and differ in much else, so these runs do not show how much of the gain is the mirrors'.
+
+| View and flags | Seed | p50, ms | p99, ms | Worst second, ms | Cores | Of them, workers | The aim |
+|---|---|---|---|---|---|---|---|
+| `task_peaks --head-start 15m --retention 2m` | 94101 | 96 | 202 (623) | 369 (1,335) | 7.6 (15.1) | 4.5 (11.1) | 250 and 500 ms, met. A young view's 6.9 cores, **missed by 0.7** |
+| `peaks`, the same | 94103 | 87 | 148 (675) | 377 (1,071) | 6.2 (5.9) | 3.0 (3.4) | 150 and 500 ms, met. A young view's 4.5 cores, **missed by 1.7** |
+| `peaks --tables --range 10m --head-start 10m` | 94102 | 116 | 663 (687) | 991 (895) | 10.2 (9.5) | 6.3 (6.6) | 250 ms, **missed** |
+
+A seed decides how many dashboards watch a busy machine. The `peaks` run delivered 51 million rows, and the `task_peaks` run 15 million.
+
+**The range's steps are not what sets the last p99.** The seconds after its three steps had 279, 311 and 391 ms. The worst seconds were 9, 24, 39 and 54, which are 15 s apart as checkpoints are.
+And every second second had 250 to 400 ms where its neighbours had about 155. Neither pattern has been traced to its cause.
+
+## What is left
+
+- **A busy machine's panel holds up the shared lane.** Each of the machine's events changes its 59,000 parts, and it moves apart only once it has run through an allowance of 256,000. It begins in the shared lane again after a reconnection.
+  The unmerged change moves it at its first version of 16,384 rows, and keeps it for 100 versions after its reader has gone. It was not timed by itself.
+- A one-off read of a crowded top has no mirror, and still scans the view once for each precision.
+- When a heavy key leaves its band, its rows are still completed and passed over, though all may be mirrored.
+
+## Tried and left out
+
+Most of what the query still visits is rows under a job or a machine whose count has left its band. We widened the bands from a quarter to a doubling, from a count of two on.
+In a young model of a quarter of the feed that cut the rows walked for a version from 8,200 to 3,200, and multiplied out 19% more. The query's time fell by about a tenth, in one pair of runs side by side.
+Wider bands also loosen the bounds of frozen blocks, which we did not measure, so they stay as they are.

@@ -1,7 +1,7 @@
 # Why an old view is stale
 
 **Decision.** A ranking finds a row's scale before it looks at the row, and drops the reminders that a later look has replaced. Checkpoints stay as they are.
-**A `task_peaks` that is 15 minutes old still misses its p99 of 150 ms by far.** Its top 50 by `matches` is what is late.
+**A `task_peaks` that is 15 minutes old still misses its p99 of 150 ms by far.** Its top 50 by `matches` is what is late. That was [mended later](late-multiplication.md).
 
 ## The problem
 

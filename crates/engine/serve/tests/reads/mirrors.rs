@@ -200,3 +200,27 @@ fn mirroring_a_large_crowd_holds_back_no_version_of_another_selection() {
     world.grid.lags = false;
     check_by_reading(&mut world, &mut top);
 }
+
+#[test]
+fn a_group_that_has_been_left_far_behind_can_take_the_lead_again() {
+    let mut world = crowd(60, &[]);
+    let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY n DESC LIMIT 1")];
+    (0..3).for_each(|_| check(&mut world, readers));
+    world.insert("c", vec![ints(&[0, 0]); 100]);
+    (0..3).for_each(|_| check(&mut world, readers));
+    world.insert("a", vec![placement(30, 30, 7); 1000]);
+    check(&mut world, readers);
+}
+
+#[test]
+fn a_mirrored_group_takes_the_lead_when_its_negative_part_vanishes() {
+    let mut world = crowd(12, &["a"]);
+    let (gain, debt) = (placement(7, 7, 50), placement(7, 10, -51));
+    world.insert("a", vec![gain, debt]);
+    let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY cost DESC LIMIT 1")];
+    world.insert("a", (12..60).map(|g| placement(g, g, 21)).collect());
+    world.insert("c", (12..60).map(|g| ints(&[g, 0])).collect());
+    (0..3).for_each(|_| check(&mut world, readers));
+    world.remove("a", |_, row| row[5] < placement(0, 0, 0)[5]);
+    check(&mut world, readers);
+}
