@@ -320,6 +320,7 @@ impl Cell {
         let unprofitable = self.heavy.charge();
         self.settle_heavy_keys(unprofitable);
         self.heavy.seal(version);
+        self.thaw_adopted();
         self.bound_changed_sides();
         self.tables
             .iter_mut()

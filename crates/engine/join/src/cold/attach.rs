@@ -7,7 +7,7 @@
 //! invariants hold. What is not saved is either a cache, or links that are made again here. A heavy key is made
 //! light, which adds to the root rows what they lacked.
 //!
-//! An alias that is a side factor joins nothing. Its rows are left out, and may be inserted at any time.
+//! An alias that is a side factor joins nothing. Its rows may be left out, and be inserted at any time.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -96,7 +96,7 @@ impl Attaching {
             unreachable!("a reference is to a frozen page");
         };
         let (file, saved) = (page.file, page.reference);
-        let table = table_number(program, alias).ok_or(UNFIT)?;
+        let table = table_number(program, alias);
         let place = number
             .checked_sub(page_number(saved.first_id))
             .ok_or(UNFIT)?;
@@ -166,7 +166,7 @@ impl Cell {
             Width::of_words(relation.keys.len()),
             table_number(&program, number),
         );
-        let table = table.and_then(|it| self.tables.get_mut(it)).ok_or(UNFIT)?;
+        let table = self.tables.get_mut(table).ok_or(UNFIT)?;
         let row = table.find(base.first(key).words).ok_or(UNFIT)?;
         if program.feeds_shrinking(number) {
             let (stored, boxes) = (table.rows.get(row), self.dictionary.boxes());

@@ -89,6 +89,7 @@ impl Cell {
             Role::Fact { node } => (node, 0),
             Role::Dimension { node } | Role::Searched { node } => (node, 1),
             Role::Root => (usize::MAX, 0),
+            Role::Side { side } => (usize::MAX, side),
         });
         tables.reverse();
         let largest = tables.iter().map(|it| self.numbered(*it).kept_rows()).max();
@@ -227,6 +228,8 @@ impl Cell {
         match stage {
             Some(stage) => round.stage = stage,
             None => {
+                let hot = self.numbered(table);
+                self.tier_mut(table).bytes_left = hot.bytes() - hot.spare_bytes();
                 round.tables.pop();
                 round.quiet.pinned = RowSet::default();
             }
@@ -342,6 +345,7 @@ impl Cell {
         (moves.iter()).for_each(|(position, _)| liveness.enter(*position, seal));
         let rows = Vec::from_iter(moves.iter().map(|(_, row)| *row));
         if table == self.tables.len() {
+            self.thaw_adopted();
             self.bound_sides_of(segment, &rows);
         }
         self.take_out(table, &rows);
@@ -372,12 +376,12 @@ impl Cell {
             payloads.words[..layout.width.words - layout.keys].fill(0);
             payloads.sums.fill_with(Default::default);
         });
-        if !matches!(layout.role, Role::Root) {
+        if table < self.tables.len() {
             self.cold_mut().removed += rows.len();
         }
         match layout.role {
             // It is now vacant, and is removed once no version needs it.
-            Role::Root => {}
+            Role::Root | Role::Side { .. } => {}
             Role::Fact { node } => remove_facts(&self.program.nodes[node], &mut self.tables, rows),
             Role::Dimension { .. } => self.tables[table].remove(rows),
             Role::Searched { node } => {

@@ -1,6 +1,6 @@
 //! Which of a program's tables can freeze, and how their segments are sorted and listed.
 //!
-//! Here a cell's tables are numbered as its operands' tables are, and the root factor's comes last.
+//! Here a cell's tables are numbered as its operands' tables are, and the factors' come after those.
 
 use std::sync::Arc;
 
@@ -16,6 +16,7 @@ use crate::word::{Boxes, Word};
 #[derive(Clone, Copy)]
 pub(super) enum Role {
     Root,
+    Side { side: usize },
     Fact { node: usize },
     Dimension { node: usize },
     Searched { node: usize },
@@ -44,16 +45,16 @@ pub(crate) struct Layout {
     mixer: Mixer,
 }
 
-/// The number of the table that stores a relation, unless that is a side factor.
-pub(crate) fn table_number(program: &Program, relation: usize) -> Option<usize> {
+/// The number of the table that stores a relation.
+pub(crate) fn table_number(program: &Program, relation: usize) -> usize {
     match program.relations[relation].home {
-        Home::Factor(factor) => (factor == 0).then_some(program.tables.len()),
-        Home::Operand { node, source } => Some(program.nodes[node].sources[source].table),
+        Home::Factor(factor) => program.tables.len() + factor,
+        Home::Operand { node, source } => program.nodes[node].sources[source].table,
     }
 }
 
 pub(super) fn can_freeze(program: &Program, table: usize) -> bool {
-    let first = (0..program.relations.len()).find(|it| table_number(program, *it) == Some(table));
+    let first = (0..program.relations.len()).find(|it| table_number(program, *it) == table);
     let first = first.map(|number| &program.relations[number]);
     first.is_some_and(|it| !it.keys.is_empty() && role_and_paths(program, it.home).is_some())
 }
@@ -74,7 +75,7 @@ pub(super) fn shared_columns(node: &Node, source: usize) -> Vec<usize> {
 impl Layout {
     /// `None` if the table's rows always stay hot.
     pub fn new(program: &Program, table: usize) -> Option<Self> {
-        let is_here = |relation| table_number(program, relation) == Some(table);
+        let is_here = |relation| table_number(program, relation) == table;
         let all = program.relations.iter().cloned().enumerate();
         let relations = Vec::from_iter(all.filter(|(number, _)| is_here(*number)));
         let first = &relations.first()?.1;
@@ -157,8 +158,16 @@ impl Layout {
 fn role_and_paths(program: &Program, home: Home) -> Option<(Role, Vec<Vec<usize>>)> {
     // A ranked view's leaders and reserve refer to the rows of its last node.
     let is_ranked = program.view.ranking().is_some();
-    let Home::Operand { node, source } = home else {
-        return (!is_ranked).then(|| (Role::Root, program.factors[0].shape.lookups.clone()));
+    let (node, source) = match home {
+        Home::Operand { node, source } => (node, source),
+        Home::Factor(_) if is_ranked => return None,
+        Home::Factor(0) => return Some((Role::Root, program.factors[0].shape.lookups.clone())),
+        // It is for inputs that would otherwise stay for good.
+        Home::Factor(side) => {
+            let number = program.factors[side].relation;
+            let stays = number < program.inputs.len() && !program.relations[number].can_shrink;
+            return stays.then(|| (Role::Side { side }, Vec::new()));
+        }
     };
     let joined = &program.nodes[node];
     match &joined.star {

@@ -14,14 +14,14 @@
 //!    the variables that every source has, unless it is owed to them likewise.
 //! 4. A row thaws before it loses a pane that is in some term, or is forgotten as a deletion.
 //!
-//! Side factors stay hot, so a change to one thaws nothing. So do the last node of a ranked view, and a
-//! node whose sources have no variable in common.
+//! A side factor's rows stay hot unless they are [orphans], so a change to one thaws no other. The last node of a
+//! ranked view stays hot, and so does a node whose sources have no variable in common.
 //!
 //! | module | holds |
 //! |---|---|
 //! | `file`, `column`, `block`, `listing`, `record`, `footer` | a segment's bytes |
 //! | `layout`, `tier`, `directory`, `spans`, `segment`, `liveness`, `sides`, `cache`, `places` | what stays in memory |
-//! | `pace`, `quiet`, `freeze`, `writer`, `sorter` | the way out |
+//! | `pace`, `quiet`, `orphans`, `freeze`, `writer`, `sorter` | the way out |
 //! | `search`, `thaw`, `due`, `moved` | the way back |
 //! | `fan_out`, `borrowed`, `relief` | how one version works on more rows than fit in memory |
 //! | `pages` | frozen rows in snapshots. Readers see them through `read::frozen`. |
@@ -43,6 +43,7 @@ mod layout;
 mod listing;
 mod liveness;
 mod moved;
+mod orphans;
 mod pace;
 mod pages;
 mod places;
@@ -97,7 +98,7 @@ const ROWS_A_WRITE: usize = 16;
 /// A cell's cold tier.
 pub(crate) struct Cold {
     shelf: Arc<dyn Shelf>,
-    /// By table, for those that can freeze. The root factor's is last.
+    /// By table, for those that can freeze. The factors' are last.
     tiers: Vec<Option<Tier>>,
     blocks: Cache<(u64, u32, u32), Arc<PackedBlock>>,
     pub found_at: Places,
@@ -184,7 +185,7 @@ impl Cell {
         let tier = |table| Layout::new(&self.program, table).map(Tier::new);
         self.cold = Some(Box::new(Cold {
             shelf,
-            tiers: (0..=self.tables.len()).map(tier).collect(),
+            tiers: self.all_tables().map(tier).collect(),
             blocks: Cache::new(),
             found_at: Places::default(),
             round: None,
@@ -203,6 +204,9 @@ impl Cell {
                 let dimensions = self.program.nodes[node].sources.iter();
                 dimensions.for_each(|it| self.tables[it.table].chains.link_backward());
             }
+        }
+        for (side, _) in self.sides_that_freeze() {
+            (self.factors[0].table).note_gained_keys(self.program.factors[side].lookup);
         }
         self.tick();
     }
@@ -228,7 +232,7 @@ impl Cell {
 
     /// The part of [`Self::state_bytes`] that removed rows have left or soon will, and that new rows will take.
     pub fn spare_bytes(&self) -> usize {
-        (0..=self.tables.len())
+        self.all_tables()
             .map(|table| self.numbered(table).spare_bytes())
             .chain(self.panes.iter().flatten().map(|it| it.spare_bytes()))
             .chain(self.upkeep.iter().map(|it| it.totals.spare_bytes()))
@@ -250,7 +254,7 @@ impl Cell {
             .round
             .as_ref()
             .map_or(0, |it| cold.now.wrapping_sub(it.quiet.start));
-        let tables = || (0..=self.tables.len()).map(|table| self.numbered(table));
+        let tables = || self.all_tables().map(|table| self.numbered(table));
         let writes: usize = tables().map(|table| table.usage.writes).sum();
         if writes * ROWS_A_WRITE > tables().map(Table::used_rows).sum() && ticks < !quiet::MAX_AGE {
             self.tick();
@@ -266,7 +270,8 @@ impl Cell {
     }
 
     fn set_tick(&mut self, now: u16) {
-        (0..=self.tables.len()).for_each(|table| self.numbered_mut(table).usage.set_tick(now));
+        self.all_tables()
+            .for_each(|table| self.numbered_mut(table).usage.set_tick(now));
     }
 
     /// The next seal, if readers see this table.
@@ -306,15 +311,20 @@ impl Cell {
         tiers.filter_map(|(table, tier)| tier.as_ref().map(|_| table))
     }
 
+    fn all_tables(&self) -> Range<usize> {
+        0..self.tables.len() + self.factors.len()
+    }
+
     #[inline]
     fn numbered(&self, table: usize) -> &Table {
-        self.tables.get(table).unwrap_or(&self.factors[0].table)
+        (self.tables.get(table)).unwrap_or_else(|| &self.factors[table - self.tables.len()].table)
     }
 
     fn numbered_mut(&mut self, table: usize) -> &mut Table {
-        self.tables
-            .get_mut(table)
-            .unwrap_or(&mut self.factors[0].table)
+        match table.checked_sub(self.tables.len()) {
+            Some(factor) => &mut self.factors[factor].table,
+            None => &mut self.tables[table],
+        }
     }
 
     /// Lets `edit` rewrite what follows the key in each of at most a stride of rows, given its position.
@@ -325,10 +335,11 @@ impl Cell {
         rows: &[u32],
         mut edit: impl FnMut(usize, RowMut<'_>),
     ) {
-        let Some(table) = self.tables.get_mut(table) else {
-            let root = &self.program.relations[self.program.factors[0].relation];
-            return self.factors[0].edit(rows, &root.layout, edit);
-        };
+        if let Some(factor) = table.checked_sub(self.tables.len()) {
+            let relation = &self.program.relations[self.program.factors[factor].relation];
+            return self.factors[factor].edit(rows, &relation.layout, edit);
+        }
+        let table = &mut self.tables[table];
         let (key, mut stored) = (table.key_width(), table.rows.write(rows.iter().copied()));
         (rows.iter().enumerate()).for_each(|(at, &row)| edit(at, stored.get(row).after(key)));
     }

@@ -2,7 +2,7 @@
 //!
 //! A cell freezes at the end of its own tasks, at a pace that follows its growth. One that is well past its
 //! allowance does not end its task until it is under, so fast input is slowed and never outruns it. What
-//! cannot freeze, such as side factors and the segments' own fences, is taken off the allowance first.
+//! cannot freeze, such as most of the side factors and the segments' own fences, is taken off the allowance first.
 
 use std::sync::Arc;
 
@@ -77,8 +77,7 @@ impl Cell {
     /// The part that no freezing would free.
     fn fixed_bytes(&self) -> usize {
         let staying = (0..=self.tables.len()).filter(|it| !can_freeze(&self.program, *it));
-        let sides = self.factors[1..].iter().map(|it| &it.table);
-        let tables = staying.map(|it| self.numbered(it)).chain(sides);
+        let tables = staying.map(|it| self.numbered(it));
         let cold = self
             .cold
             .as_ref()
@@ -86,6 +85,7 @@ impl Cell {
         tables
             .map(|it| it.bytes() - it.spare_bytes())
             .sum::<usize>()
+            + self.fixed_side_bytes()
             + self.leaders.bytes()
             + cold.saturating_sub(self.frozen_size().unsaved_bytes)
     }

@@ -141,8 +141,7 @@ impl Program {
         let unfit = || Malformed("a saved segment does not fit its view, or is of a later build");
         let relation =
             Arc::clone((self.inputs.get(alias).or(self.relations.get(alias))).ok_or_else(unfit)?);
-        let layout = table_number(self, alias).and_then(|table| Layout::new(self, table));
-        let layout = layout.ok_or_else(unfit)?;
+        let layout = Layout::new(self, table_number(self, alias)).ok_or_else(unfit)?;
         let reference = Reference::decode(reference).ok_or_else(unfit)?;
         if reference.width != (layout.width.words, layout.width.sums) {
             return Err(unfit());

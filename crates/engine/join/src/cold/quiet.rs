@@ -37,7 +37,8 @@ impl Quiet {
         let mut tables = Vec::from_iter(cell.tables_that_freeze());
         tables.retain(|&table| {
             let layout = &cell.tier(table).layout;
-            layout.producers.is_empty() && !matches!(layout.role, Role::Dimension { .. })
+            layout.producers.is_empty()
+                && !matches!(layout.role, Role::Dimension { .. } | Role::Side { .. })
         });
         let slots = |table: &usize| cell.numbered(*table).rows.len() as usize;
         let step = (tables.iter().map(slots).sum::<usize>() / SAMPLED_ROWS) | 1;
@@ -97,6 +98,7 @@ impl Quiet {
         }
         match layout.role {
             Role::Root if !cell.heavy.terms(row).is_empty() => return None,
+            Role::Side { side } if !cell.is_orphan(side, row) => return None,
             Role::Dimension { .. } if table.chain(row).len > 0 => return None,
             // A change to one of its dimensions would thaw it.
             Role::Fact { node } => {

@@ -103,6 +103,7 @@ impl Cell {
         let cold = self.cold_mut();
         cold.round = None;
         cold.tiers[..root].fill_with(|| None);
+        cold.tiers[root + 1..].fill_with(|| None);
     }
 
     /// The predecessor's last readable version, and all the memory that it holds.
@@ -131,7 +132,7 @@ impl Blueprint {
         let mut sides = Vec::new();
         // Each page is dropped once it is used, since the cell must copy those that it writes until then.
         for page in self.pages {
-            if !self.program.is_attached(page.alias()) {
+            if !self.program.is_attached(page.alias()) && !page.is_frozen() {
                 sides.push(page);
             } else if let Some((file, reference)) = page.frozen() {
                 attaching.add_frozen((page.alias(), page.number()), file, &reference)?;

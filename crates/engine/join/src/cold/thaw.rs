@@ -50,7 +50,8 @@ impl Cell {
     #[inline]
     pub(crate) fn frozen_table_of(&self, relation: usize) -> Option<usize> {
         self.cold.as_ref()?;
-        table_number(&self.program, relation).filter(|table| self.frozen_tier(*table).is_some())
+        Some(table_number(&self.program, relation))
+            .filter(|table| self.frozen_tier(*table).is_some())
     }
 
     /// Thaws the rows that have at most a stride of whole keys. Those that are hot count as written.
@@ -62,8 +63,8 @@ impl Cell {
         let (width, mut missed) = (layout.keys, Vec::new());
         let found = &mut [NO_ROW; STRIDE][..keys.len() / width];
         hot.find_all(keys, found);
-        // A root row that has frozen leaves a vacant one, for as long as old versions need it.
-        let may_be_left = matches!(layout.role, Role::Root);
+        // A factor's row that has frozen leaves a vacant one, for as long as old versions need it.
+        let may_be_left = matches!(layout.role, Role::Root | Role::Side { .. });
         let is_vacant = |row| {
             hot.rows.words(row)[width] == 0
                 && hot
@@ -202,8 +203,7 @@ impl Cell {
             return;
         };
         let facts = node.sources[star.fact].table;
-        let output =
-            table_number(&program, node.output).filter(|_| links_to_output(&program, node));
+        let output = links_to_output(&program, node).then(|| table_number(&program, node.output));
         while self.tables[facts].unlinked_rows() > 0 {
             let rows = self.tables[facts].take_unlinked(rows);
             let dimensions = star.dimensions.iter();
@@ -262,7 +262,7 @@ impl Cell {
             match layout.role {
                 Role::Fact { node } => self.link_new_facts(node),
                 Role::Searched { node } => self.intersections[node] = IntersectionCache::default(),
-                Role::Root | Role::Dimension { .. } => {}
+                Role::Root | Role::Side { .. } | Role::Dimension { .. } => {}
             }
         }
     }

@@ -33,6 +33,8 @@ pub(crate) struct Tier {
     wants_listing: AtomicBool,
     rounds: usize,
     pub(super) spans: Spans,
+    /// What its table's hot rows took after their last turn in a round.
+    pub(super) bytes_left: usize,
 }
 
 /// A directory, and what is known of its use.
@@ -63,6 +65,7 @@ impl Tier {
             wants_listing: AtomicBool::new(false),
             rounds: 0,
             spans: Spans::default(),
+            bytes_left: 0,
         }
     }
 

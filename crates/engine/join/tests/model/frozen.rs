@@ -123,6 +123,44 @@ fn a_late_record_thaws_only_its_own_rows_and_a_side_thaws_none() {
 }
 
 #[test]
+fn jobs_without_tasks_freeze_and_come_back_with_an_event_or_a_task() {
+    const JOBS: i64 = 50_000;
+    let [mut cold, mut hot] = twins(&Disk::default());
+    let (tasks, size) = (cold.frozen_size().rows, cold.state_bytes());
+    let jobs =
+        Vec::from_iter((1000..1000 + JOBS).map(|job| inputs(&hot, 3, job * 500..job * 500 + 1)));
+    for cell in [&mut cold, &mut hot] {
+        jobs.iter().for_each(|job| cell.insert(job));
+    }
+    let grown = cold.state_bytes() - size;
+    cold.begin_freezing(1.0);
+    cold.freeze(usize::MAX);
+    for version in 50..100 {
+        cold.seal(version);
+        cold.retain(version, &[]);
+    }
+    assert_eq!(cold.frozen_size().rows - tasks, JOBS as usize);
+    assert!(cold.state_bytes().saturating_sub(size) * 5 < grown);
+    let late = [
+        (3, 2000, 1),
+        (0, 2000, 0),
+        (1, 2000, 0),
+        (0, 3000, 0),
+        (1, 3000, 1),
+    ];
+    for (version, (alias, job, thawed)) in (100..).zip(late) {
+        let (before, late) = (
+            cold.frozen_size().rows,
+            inputs(&hot, alias, job * 500..job * 500 + 1),
+        );
+        cold.insert(&late);
+        hot.insert(&late);
+        assert_eq!(answer(&mut cold, version), answer(&mut hot, version));
+        assert_eq!(before - cold.frozen_size().rows, thawed);
+    }
+}
+
+#[test]
 fn damaged_or_absent_bytes_delay_a_write_and_abandon_a_read() {
     let disk = Disk::default();
     let [mut cold, mut hot] = twins(&disk);

@@ -91,6 +91,8 @@ pub(crate) struct Table {
     is_removable: bool,
     /// The rows that its parents have yet to chain: all from this one on, and some reused ones.
     unlinked: (u32, Vec<u32>),
+    /// The rows of a parent that have got a first child, if they are noted.
+    gained: Option<Vec<u32>>,
     spare: Spare,
     pub usage: Usage,
 }
@@ -114,6 +116,7 @@ impl Table {
             is_child: shape.has_parents || !shape.lookups.is_empty(),
             is_removable: shape.is_removable,
             unlinked: (0, Vec::new()),
+            gained: None,
             spare: Spare::default(),
             usage: Usage::default(),
         }

@@ -100,6 +100,8 @@ impl Table {
             let chain = self.chain(parent);
             if chain.len > 0 {
                 self.chains.prefetch_previous(chain.first);
+            } else if let Some(gained) = &mut self.gained {
+                gained.push(parent);
             }
         }
         let mut parents = self.rows.write(found.iter().copied());
@@ -149,7 +151,29 @@ impl Table {
         parent.chain(parent.find(key).unwrap_or(NO_ROW)).len as usize
     }
 
-    /// Those rows.
+    /// From now on it notes the keys that a lookup gains.
+    pub fn note_gained_keys(&mut self, lookup: usize) {
+        self.make_removable(false);
+        self.lookups[lookup].parent.gained.get_or_insert_default();
+    }
+
+    /// The words of those keys since the last call, unless they have gone again. Some may be repeated, or be zeros.
+    pub fn take_gained_keys(&mut self, lookup: usize) -> Vec<Word> {
+        self.update_lookups();
+        let parent = &mut self.lookups[lookup].parent;
+        let mut rows = parent
+            .gained
+            .as_mut()
+            .map(std::mem::take)
+            .unwrap_or_default();
+        rows.dedup();
+        let keys = rows
+            .into_iter()
+            .map(|row| &parent.rows.words(row)[..parent.keys]);
+        keys.flatten().copied().collect()
+    }
+
+    /// The rows with these values in a lookup's columns.
     pub fn walk<'a>(&'a self, lookup: usize, key: &[Word]) -> impl Iterator<Item = u32> + use<'a> {
         let parent = self.lookup(lookup);
         let chain = parent.chain(parent.find(key).unwrap_or(NO_ROW));
