@@ -15,6 +15,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::try_join;
 use skewproof_checkpoint::{Claim, Extent, Lifetime, PackWriter, Unavailable};
 use skewproof_control::{Blob, CellId, STORED, Version};
 use skewproof_hypercube::{CellIndex, Plan, Transfer};
@@ -178,7 +179,8 @@ impl Saver {
             self.blobs
                 .pack_writer((version, lifetime), view.id, self.spread)
         };
-        let (mut short, mut long) = (writer(Lifetime::Short), writer(Lifetime::Long));
+        let [mut short, mut long, mut frozen] =
+            [Lifetime::Short, Lifetime::Long, Lifetime::Frozen].map(writer);
         if !view.ranges.is_empty() {
             for (page, _) in (changed.iter_mut().chain(&mut moved)).filter(|it| it.1.is_none()) {
                 page.detach();
@@ -191,7 +193,7 @@ impl Saver {
         self.write(moved, gap, &mut long, &mut draft).await?;
         for (number, segment) in &segments {
             let bytes = segment.whole(&self.blobs.store()).await?;
-            let added = long.add(vec![bytes]).await?.into_iter();
+            let added = frozen.add(vec![bytes]).await?.into_iter();
             (draft.segments).extend(added.map(|it| (*number, Draft::Pending(it))));
         }
         if let Some(base) = unchanged(&draft) {
@@ -202,7 +204,7 @@ impl Saver {
             true => (short, long),
             false => (long, short),
         };
-        first.finish().await?;
+        try_join(first.finish(), frozen.finish()).await?;
         let address = last.add_index(|| draft.encode());
         last.finish().await?;
         let (address, manifest) = (address.saved().zip(draft.saved())).expect("all has been saved");

@@ -40,6 +40,8 @@ pub enum Lifetime {
     Short,
     /// They have stopped changing.
     Long,
+    /// They are segments, which never change. Pages beside them would have them written again.
+    Frozen,
 }
 
 /// The groups that have writers, in a store and all its clones.
