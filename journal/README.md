@@ -63,6 +63,7 @@ These twelve explain most of the design. Read them in this order.
 - [Why large runs with frozen rows did not finish](frozen-rows-under-load.md): directories that filled memory, new machines that read every segment, and a deadlock.
 - [Taking a range's step ahead of time](steps-ahead-of-time.md): a shadow of the cell, against results in parts and thawing beforehand.
 - [A worker's resident memory](resident-memory.md): a measured budget against counting, and views whose busy rows do not fit.
+- [Freezing jobs whose tasks have gone](frozen-jobs.md): only the side rows that no reader can need.
 - [Attaching a lost cell](attaching.md): a recovery that reads no frozen row, and a disk that is full.
 
 ### The cost of the main job
