@@ -22,6 +22,8 @@ But the root factor has an index by job already, and that notes the keys that it
 
 Whether a frozen result has the job is asked of the segments' directory, and nothing is read. So a job waits until the last segment that ever had one of its results has gone.
 
+In [a model test](../crates/engine/join/tests/model/frozen.rs), 50,000 such jobs keep under a fifth of their memory. No cluster has run for long enough to show that.
+
 ## What remains
 
 - In a view with no range, each job has results, so none freezes.

@@ -39,16 +39,26 @@ After an attempt that fails, the bits cover too short a time, so the changed pag
 
 ## What it gains
 
-| | Before | After |
-|---|---|---|
-| Bytes sent to the store for each event, in each 30 s | 99 to 211 | 21 to 37 |
-| A checkpoint's hot pages, MB | 45 | 12 |
-| The worker's resident peak in each 30 s, MiB | 895 to 981 | 778 to 842 |
+| In each 30 s | Before | Patches | And gradual emptying |
+|---|---|---|---|
+| Bytes sent to the store for each event: mean | 133 | 42 | **36** |
+| The same: least and most | 99 to 211 | 21 to 139 | 27 to 58 |
+| The worker's resident peak, MiB | 895 to 981 | 778 to 1,113 | 849 to 915 |
+| Minutes measured | 4.5 | 4.5 | 7 |
 
-Those leave out the first 30 s after the head start, and the second run's last minute. In that minute all its sparse packs were emptied at once, with 139 and 50 bytes an event and a peak of 1,113 MiB. Its mean was 42 bytes, against 137.
+Those leave out the 30 s in which the head start ends. A checkpoint's hot pages fell from 45 MB to 12.
+
+**Patches alone only put the cost off.** Old packs now stayed in use, until half of all was garbage. Then every sparse pack was emptied in one checkpoint, which saved nearly all busy pages whole and had the cell copy them.
+So a process now empties only its emptiest packs, until it has 1.75 times what it needs. Segments have packs of their own, since they were written again with the moved pages beside them. Those two changes were not measured apart.
 
 The packs of this load are too small to get more shards. That change takes the parity of a shared pack from two thirds to a third at 20 MiB, and to a quarter from 28 MiB up. It costs up to twice the requests for each pack.
 
 ## What it costs
 
-A recovery reads a busy page and its patches, which is up to four times the page. They lie in up to 24 packs. The store holds all that.
+A recovery reads a busy page and its patches, which is up to four times the page. They lie in up to 24 packs. The store holds all that: the last run ended with 800 to 900 MB in about 300 objects, and the first, at a lower age, had 500 to 800 MB in about 110. Recoveries were not timed.
+
+## What remains
+
+- A shadow's pages are all saved whole when it takes over. That matters only if steps are minutes apart.
+- A view whose busy rows do not fit freezes them again and again, and each time they go to the store. Two workers of 40 or 128 MiB sent it 60 to 140 bytes an event.
+- A changed cell's manifest is written whole. By estimate that adds 15 bytes an event for a production worker with a day of frozen rows.

@@ -47,6 +47,22 @@ Some 300 MiB of the overhead stayed however little the cells held, so the budget
 
 By its formula, the ceiling is then within the aim from a limit of 2.6 GiB up, and **the aim is missed below that**. What those 300 MiB are was not found. Huge pages and the buffers of packs are the suspects: one checkpoint that wrote 160 MB came with a peak of 150 MiB.
 
+## Where the overhead is
+
+A trial build counted the live allocations by size, under [the load of a later entry](patches.md). The worker's limit was 600 MiB.
+
+| MiB | Resident | Allocated | Counted by the cells |
+|---|---|---|---|
+| Between checkpoints, after the head start | 804 | 434 | 371 |
+| During one, in the head start | 1,026 | 748 | 422 |
+
+- **Most of the standing overhead is the allocator's.** mimalloc keeps a table's pages in runs of 4 MiB, and frees a run only once all of it is free. A cell that copies a page keeps the new copy, so each checkpoint presumably leaves holes among the old ones.
+- A checkpoint in the head start held 200 to 250 MiB of copied pages, and uploading its packs took 150 to 270 MiB more for under a second. Old versions took up to 120 MiB.
+- **Huge pages were a wrong guess.** Without them the peak was 1,120 MiB against 1,165, and the floor 714 against 738.
+
+With patches, a steady load copies few pages, and the peaks are 849 to 915 MiB. A bulk load still writes over half of most busy pages, and reached 1,029 MiB. So the aim of 851 is missed by up to 8%, and by a fifth or more in a bulk load.
+Giving the copy to the snapshot, and not to the cell, should avoid the holes. That was not tried.
+
 ## A view whose busy rows do not fit
 
 Two workers of 48 MiB joined two streams on four million random keys. The view lagged, its input was refused, and yet its state went on growing, from 139 to 294 MB. After 60 s it was suspended, took in eight million more records, and was being built again.
@@ -54,7 +70,7 @@ Two workers of 48 MiB joined two streams on four million random keys. The view l
 - **The growth was old versions.** A cell kept what the cut of the version in hand said to hold, which was true when that version was cut. It now goes by the newest cut that it has, as a cell that had kept up would. In the same run the state now stays at 55 to 110 MB, with one sample at 185. That run had the first settings, so its budget was also lower.
 - **Suspending it helped nobody.** With its input refused, its backlog had an end. Such a view's time now starts again whenever it has applied a version. One that stops altogether is still suspended, and so is one whose streams go on for other views. A unit test forces that, since the second run never lagged by 60 s.
 
-It is still slow, at some tens of thousands of records a second, since each thaws rows from three blocks.
+It is still slow, at some tens of thousands of records a second, since each thaws rows from three blocks. A later run of 207 s took 20 million records on workers of 48 MiB. Its input was refused for moments, and it was never suspended or rebuilt.
 
 ## What remains
 
