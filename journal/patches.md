@@ -41,10 +41,10 @@ After an attempt that fails, the bits cover too short a time, so the changed pag
 
 | In each 30 s | Before | Patches | And gradual emptying |
 |---|---|---|---|
-| Bytes sent to the store for each event: mean | 133 | 42 | **36** |
+| Bytes sent to the store for each event: mean | 133 | 42 | **37** |
 | The same: least and most | 99 to 211 | 21 to 139 | 27 to 58 |
-| The worker's resident peak, MiB | 895 to 981 | 778 to 1,113 | 849 to 915 |
-| Minutes measured | 4.5 | 4.5 | 7 |
+| The worker's resident peak, MiB | 895 to 981 | 778 to 1,113 | 844 to 915 |
+| Minutes measured | 4.5 | 4.5 | 11 |
 
 Those leave out the 30 s in which the head start ends. A checkpoint's hot pages fell from 45 MB to 12.
 
@@ -55,10 +55,10 @@ The packs of this load are too small to get more shards. That change takes the p
 
 ## What it costs
 
-A recovery reads a busy page and its patches, which is up to four times the page. They lie in up to 24 packs. The store holds all that: the last run ended with 800 to 900 MB in about 300 objects, and the first, at a lower age, had 500 to 800 MB in about 110. Recoveries were not timed.
+A recovery reads a busy page and its patches, which is up to four times the page. They lie in up to 24 packs. The store holds all that: the last run ended with 900 to 1,050 MB in about 350 objects, and the first, at a lower age, had 500 to 800 MB in about 110. Recoveries were not timed.
 
 ## What remains
 
-- A shadow's pages are all saved whole when it takes over. That matters only if steps are minutes apart.
+- A shadow's pages are all saved whole when it takes over. With steps 150 s apart, two workers of 300 MiB sent the store 37 to 161 bytes an event in each minute.
 - A view whose busy rows do not fit freezes them again and again, and each time they go to the store. Two workers of 40 or 128 MiB sent it 60 to 140 bytes an event.
 - A changed cell's manifest is written whole. By estimate that adds 15 bytes an event for a production worker with a day of frozen rows.

@@ -60,7 +60,7 @@ A trial build counted the live allocations by size, under [the load of a later e
 - A checkpoint in the head start held 200 to 250 MiB of copied pages, and uploading its packs took 150 to 270 MiB more for under a second. Old versions took up to 120 MiB.
 - **Huge pages were a wrong guess.** Without them the peak was 1,120 MiB against 1,165, and the floor 714 against 738.
 
-With patches, a steady load copies few pages, and the peaks are 849 to 915 MiB. A bulk load still writes over half of most busy pages, and reached 1,029 MiB. So the aim of 851 is missed by up to 8%, and by a fifth or more in a bulk load.
+With patches, a steady load copies few pages, and the peaks are 844 to 915 MiB. A bulk load still writes over half of most busy pages, and reached 1,029 MiB. So the aim of 851 is missed by up to 8%, and by a fifth or more in a bulk load.
 Giving the copy to the snapshot, and not to the cell, should avoid the holes. That was not tried.
 
 ## A view whose busy rows do not fit

@@ -63,6 +63,8 @@ At first such a view got no shadow. Its readers ask what has changed between two
 
 A reader must still drop the rows that have left, so it lags for about as long as the step used to take. Only the source is spared. The candidates are listed in one go, for which every side row is looked up once. Neither time has been measured.
 
+In one run with pollers, on a busy host, shadows took the steps of both main views. A kept read could not keep up at one of them, and was suspended.
+
 ## What remains
 
 - A cell that cannot be attached gets no shadow: one with a bounded rank, or with counts beyond 128 bits.
