@@ -63,7 +63,8 @@ At first such a view got no shadow. Its readers ask what has changed between two
 
 A reader must still drop the rows that have left, so it lags for about as long as the step used to take. Only the source is spared. The candidates are listed in one go, for which every side row is looked up once. Neither time has been measured.
 
-In one run with pollers, on a busy host, shadows took the steps of both main views. A kept read could not keep up at one of them, and was suspended.
+One run had two workers of 300 MiB, a range of 30 minutes and two pollers, in a debug build at a load average of about 100. It was exact, and shadows took most steps of both main views.
+**Yet steps still left seconds with a p99 of 4 to 12 s**, against about 0.2 s between them. The cause was not found. A kept read could not keep up at one step, and was suspended.
 
 ## What remains
 
