@@ -23,5 +23,7 @@ against 1.8, 1.8 and 2.5 before. So that case was already at its limit, and is n
 
 **What remains.** A critical view that has waited a second on a worker no longer counts as unapplied, so neither the routers' credit nor this one sees its backlog. If few bytes are much work for it, it lags, holds its channels, catches up and lags again.
 In the simulator the workers were then busy for at most 89% of the time in the runs that we measured, and the channel was refused in several. Cuts would have to carry the critical views' own progress.
+If the simulated producer also made up for lost time at any speed, versions grew until one took a worker over 3 s. In 5 seeds of 16, workers were then evicted as cut off, and in one the view could not be read by the end.
+A simulated worker pays for a version in one piece, where a real one reports between slices, so this may be the simulator's own doing. We did not settle that, and the scenario's producer keeps a steady pace.
 
 Plain requests are still refused after their bodies have crossed the network. The first second of a flood is not rationed, so one that is sixty times the capacity leaves a minute of work in the log.

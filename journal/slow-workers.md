@@ -26,6 +26,9 @@ The older measure of starvation needs heartbeats that are 175 ms late, from seve
 The leader and its standbys now take the delay that a quarter of all processes have shown in the last 30 s. Ten times that, up to 1.5 s, is excused in a router or a leader, and a worker must be later than that. One sick process cannot raise it.
 
 We ran a healthy cluster for a minute on two cores, beside 130 busy loops, once for each build. Before, the lead changed hands six times and a router was left behind once.
-With the excuse no router was, but the lead still changed four times, since a standby also claims it after 1.5 s without a decision. The excuse is now added to that too.
+With the excuse no router was, but the lead still changed four times, since a standby also claims it after 1.5 s without a decision. With the excuse added to that too, it changed once.
+
+The simulator's slow worker was replaced in each of 24 seeds. On a real cluster with Kafka, at 200,000 and 700,000 events/s, a worker at a tenth of its speed was not late enough for long enough to be replaced,
+and the worst seconds were 0.8 and 1.6 s. In the first of those settings, a paused router and a paused leader each cost 0.8 s. Each is one run on a busy host, with little state.
 
 **What remains.** A core that is slow but fully used passes for busy, and so does a sick worker that holds the hot key. A worker that is silent for over 1.5 s at a time is evicted and admitted again with no probation. None of this was run at 1,000 workers.

@@ -39,6 +39,7 @@ mod sharing;
 mod shortened_log;
 mod sick;
 mod sinks;
+mod slow_worker;
 mod strides;
 mod succession;
 mod takeover;

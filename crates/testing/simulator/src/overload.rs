@@ -26,13 +26,14 @@ use crate::world::Machine;
 use crate::world::thread::Prices;
 
 pub const WORKERS: usize = 10;
-const KEYS: i64 = 3000;
+pub const KEYS: i64 = 3000;
 const DASHBOARDS: usize = 6;
 pub const PRICES: Prices = Prices {
     byte_inserted: Duration::from_millis(2),
     row_read: Duration::from_millis(1),
     step: Duration::from_micros(50),
     byte_sent: Duration::from_micros(1),
+    is_metered: false,
 };
 /// Enough to notice two losses, rebuild after each, and open the subscriptions in the new cells.
 const OUTAGE_LIMIT: Duration = Duration::from_secs(12);

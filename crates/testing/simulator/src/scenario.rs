@@ -26,7 +26,8 @@ use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
     bad_links, elastic, failover, first_plan, frozen, isolation, lost_machine, overload, polling,
-    redefinition, sharing, shortened_log, sick, succession, takeover, unheard, wrong_clocks,
+    redefinition, sharing, shortened_log, sick, slow_worker, succession, takeover, unheard,
+    wrong_clocks,
 };
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
@@ -99,6 +100,8 @@ pub enum Scenario {
     Failover,
     /// A router or the leader is sick, and then nodes are told to stop in turn. No dashboard may wait for them.
     Sick,
+    /// A worker is slow, and then a channel overloads them all. Only the first may move cells.
+    SlowWorker,
     /// Nodes are told to stop at any moment, in half the runs among any other faults.
     Handover,
     /// A recovery loses a worker that it is filling, or a router. It must keep what it has loaded.
@@ -177,6 +180,7 @@ impl Run {
                 | Scenario::Failover
                 | Scenario::Takeover
                 | Scenario::Sick
+                | Scenario::SlowWorker
         ) {
             // A change of plan is given up only at an eviction.
             setup.policy.replanning = Arc::new(ByTraffic);
@@ -296,6 +300,7 @@ impl Run {
             | Scenario::Overload
             | Scenario::Failover
             | Scenario::Sick
+            | Scenario::SlowWorker
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
@@ -321,6 +326,7 @@ impl Run {
             Scenario::Overload => overload::play(clients, random).await,
             Scenario::Failover => failover::play(clients, random).await,
             Scenario::Sick => sick::play(clients, random).await,
+            Scenario::SlowWorker => slow_worker::play(clients, random).await,
             Scenario::Takeover => takeover::play(clients, random).await,
             _ => return None,
         })
@@ -526,6 +532,7 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
             {
                 *count = overload::WORKERS
             }
+            Scenario::SlowWorker if *role == Role::Worker => *count = slow_worker::WORKERS,
             Scenario::Sick if *role == Role::Worker => *count = 4,
             Scenario::Sick | Scenario::Handover => *count = 2.max(*count),
             Scenario::Replicas if *role == Role::Worker => *count += 1,

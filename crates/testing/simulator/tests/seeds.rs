@@ -257,6 +257,14 @@ fn no_dashboard_waits_for_a_sick_router_or_leader_or_for_a_node_that_stops() {
 }
 
 #[test]
+fn a_slow_worker_loses_its_cells_and_an_overloaded_one_keeps_them() {
+    assert_covers(
+        &run(Scenario::SlowWorker, 0..6),
+        &["slow workers", "batches held"],
+    );
+}
+
+#[test]
 fn every_version_is_exact_while_nodes_hand_their_work_over() {
     assert_covers(
         &run(Scenario::Handover, 0..60),

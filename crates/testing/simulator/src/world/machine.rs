@@ -1,6 +1,7 @@
 //! The machine under a node. Its clock and its disk outlive the node's processes.
 
 use std::sync::Mutex;
+use std::time::Duration;
 
 use bytes::Bytes;
 use skewproof_control::Role;
@@ -24,6 +25,9 @@ pub struct Machine {
     notes: Mutex<Vec<Note>>,
     last_sent: Mutex<Bytes>,
     rows_read: Mutex<usize>,
+    cpu_time: Mutex<Duration>,
+    /// How many times longer than its CPU time work takes.
+    slowness: Mutex<u32>,
 }
 
 impl Machine {
@@ -37,6 +41,8 @@ impl Machine {
             notes: Mutex::default(),
             last_sent: Mutex::default(),
             rows_read: Mutex::default(),
+            cpu_time: Mutex::default(),
+            slowness: Mutex::new(1),
         }
     }
 
@@ -59,6 +65,23 @@ impl Machine {
 
     pub fn prices(&self) -> Prices {
         self.network.prices()
+    }
+
+    /// Lets it run for only one moment in so many.
+    pub fn slow_down(&self, times: u32) {
+        *lock(&self.slowness) = times;
+    }
+
+    /// Charges it for some work, and returns how long that takes.
+    pub fn spend(&self, price: Duration) -> Duration {
+        if self.prices().is_metered {
+            *lock(&self.cpu_time) += price;
+        }
+        price * *lock(&self.slowness)
+    }
+
+    pub fn cpu_time(&self) -> Duration {
+        *lock(&self.cpu_time)
     }
 
     pub fn count(&self, work: Work) {
@@ -95,7 +118,10 @@ impl Host for Machine {
     }
 
     fn usage(&self) -> Usage {
-        Usage::default()
+        Usage {
+            cpu_seconds: self.cpu_time().as_secs_f64(),
+            ..Usage::default()
+        }
     }
 
     fn witnessed(&self) -> Option<Note> {

@@ -30,6 +30,8 @@ pub struct Prices {
     pub step: Duration,
     /// The time for which a byte occupies its sender's link.
     pub byte_sent: Duration,
+    /// Whether nodes report the price of their work as CPU time. Otherwise they report none.
+    pub is_metered: bool,
 }
 
 impl Default for Prices {
@@ -39,6 +41,7 @@ impl Default for Prices {
             row_read: Duration::from_nanos(50),
             step: Duration::from_micros(50),
             byte_sent: Duration::from_nanos(1),
+            is_metered: false,
         }
     }
 }
@@ -87,7 +90,7 @@ impl Host for Thread {
             Work::Step => (prices.step, 1),
             Work::RowsRead(rows) => (prices.row_read, rows),
         };
-        let done_at = self.now() + price * amount as u32;
+        let done_at = self.now() + self.machine.spend(price * amount as u32);
         *lock(&self.busy_until) = done_at;
         self.machine.count(work);
     }

@@ -1,0 +1,176 @@
+//! A channel feeds a view with one copy. First one worker's machine is slow, and then all are overloaded.
+//!
+//! The one must lose its cells and stay out. Overload must cost nobody any, and every batch must count once.
+//!
+//! At these prices a few bytes are much work, so the routers' credit does not hold, and the view keeps lagging. The
+//! channel is then held, and now and then refused.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Int64Array, RecordBatch};
+use futures::future::join;
+use skewproof_gateway::{Carried, Client, Submitted, Via};
+use skewproof_input::{Records, Refusal};
+use skewproof_query::Stream;
+use tokio::time::{Instant, sleep};
+
+use crate::clients::Clients;
+use crate::overload::{KEYS, Loaded};
+use crate::random::Random;
+use crate::scenario::Outcome;
+use crate::verdict::Promise;
+use crate::world::thread::Prices;
+
+pub const WORKERS: usize = 4;
+const BATCH_KEYS: i64 = 100;
+const ROUND_BATCHES: u64 = (KEYS / BATCH_KEYS) as u64;
+/// Work is priced so that the usual feed keeps a worker busy for this part of the time.
+const USUALLY_BUSY: f64 = 0.1;
+const TRIAL_PRICE: Duration = Duration::from_micros(20);
+const USUAL_SPACING: Duration = Duration::from_millis(100);
+const SLOWNESS: u32 = 20;
+const FLOOD_SPACING: Duration = Duration::from_millis(3);
+const FLOOD_LASTS: Duration = Duration::from_secs(30);
+
+pub async fn play(clients: &Clients, random: &Random) -> Outcome<Duration> {
+    let loaded = Loaded::new(clients, random).await?;
+    let world = &clients.world;
+    let critical = "ALTER MATERIALIZED VIEW counts SET (priority = 'critical')";
+    clients.define(critical.into()).await;
+    let set_price = |byte_inserted| {
+        world.network.set_prices(Prices {
+            byte_inserted,
+            is_metered: true,
+            ..Prices::default()
+        })
+    };
+    set_price(TRIAL_PRICE);
+    let spacing = Arc::new(std::sync::Mutex::new(Some(USUAL_SPACING)));
+    let set_spacing = |to| *crate::random::lock(&spacing) = to;
+    let failure = Cell::new(None);
+    let events = async {
+        let outcome = async {
+            let busy = busiest(&loaded, Duration::from_secs(5)).await;
+            set_price(TRIAL_PRICE.mul_f64(USUALLY_BUSY / busy));
+            slow_one(&loaded).await?;
+            set_spacing(Some(FLOOD_SPACING));
+            overload_all(&loaded).await
+        };
+        failure.set(outcome.await.err());
+        set_spacing(None);
+    };
+    let (gateway, its) = (world.any_gateway(), spacing.clone());
+    let feeding = world.ask(&gateway, |client| {
+        feed(client, move || *crate::random::lock(&its))
+    });
+    let ((), rounds) = join(events, feeding).await;
+    failure.take().map_or(Ok(()), Err)?;
+    let rounds = rounds.expect("no gateway fails");
+    let (rounds, held) =
+        rounds.map_err(|why| (Promise::Fresh, format!("a batch failed: {why}")))?;
+    world.verdict.count("batches held", held);
+    sleep(FLOOD_LASTS).await;
+    loaded.check_counts(1 + rounds as i64).await?;
+    Ok(Duration::ZERO)
+}
+
+async fn slow_one(loaded: &Loaded<'_>) -> Outcome<()> {
+    let (clients, random) = (loaded.clients, loaded.random);
+    sleep(Duration::from_secs(5) + random.millis(0..2000)).await;
+    let victim = random.pick(&loaded.living_workers());
+    let is_out =
+        || (clients.oracle.truth().audit).serves_without(std::slice::from_ref(&victim.name));
+    clients
+        .world
+        .verdict
+        .count("slow workers", u64::from(!is_out()));
+    victim.slow_down(SLOWNESS);
+    loaded
+        .until(is_out, "a slow worker keeps its cells")
+        .await?;
+    sleep(Duration::from_secs(15)).await;
+    if !is_out() {
+        return Err((Promise::Fresh, "a slow worker came back at once".into()));
+    }
+    victim.slow_down(1);
+    sleep(Duration::from_secs(10)).await;
+    (loaded.until(|| !is_out(), "a worker that is sound again gets no cells")).await
+}
+
+/// Waits for `period`, and returns the part of it for which the busiest worker ran.
+async fn busiest(loaded: &Loaded<'_>, period: Duration) -> f64 {
+    let workers = loaded.living_workers();
+    let earlier = Vec::from_iter(workers.iter().map(|it| it.cpu_time()));
+    sleep(period).await;
+    let used = (workers.iter().zip(earlier)).map(|(it, then)| it.cpu_time() - then);
+    used.max().unwrap_or_default().div_duration_f64(period)
+}
+
+async fn overload_all(loaded: &Loaded<'_>) -> Outcome<()> {
+    let members = || loaded.clients.oracle.truth().audit.members();
+    let before = members();
+    sleep(FLOOD_LASTS).await;
+    match members() == before {
+        true => Ok(()),
+        false => Err((Promise::Fresh, "overload moved somebody's work".into())),
+    }
+}
+
+/// Sends all the keys again and again as a channel would, until there is no `spacing`. Says how often,
+/// and how many batches were held instead of refused.
+async fn feed(
+    client: Client,
+    spacing: impl Fn() -> Option<Duration>,
+) -> Result<(u64, u64), String> {
+    let catalog = client.fresh_catalog().await.map_err(|it| it.message)?;
+    let stream = catalog.stream("keys").expect("it has been created");
+    let mut submitted = Vec::new();
+    let (mut batches, mut held, mut carried) = (0, 0, Carried::default());
+    while batches % ROUND_BATCHES > 0 || spacing().is_some() {
+        let first = (batches % ROUND_BATCHES) as i64 * BATCH_KEYS;
+        let keys = Arc::new(Int64Array::from_iter_values(first..first + BATCH_KEYS));
+        let records = Records {
+            stream: stream.id,
+            producer: "channel".into(),
+            sequence: batches * BATCH_KEYS as u64,
+            skipped: 0,
+            batch: RecordBatch::try_new(stream.schema(), vec![keys]).expect("they match"),
+        };
+        let (offered, mut was_refused) = (Instant::now(), false);
+        submitted.push(loop {
+            match offer(&client, &mut carried, stream, records.clone()).await {
+                Ok(taken) => break taken,
+                Err(_) => was_refused = true,
+            }
+            sleep(USUAL_SPACING).await;
+        });
+        held += u64::from(!was_refused && offered.elapsed() > USUAL_SPACING);
+        batches += 1;
+        // It does not make up for lost time. See journal/overload.md for what happens if it does.
+        sleep(spacing().unwrap_or(FLOOD_SPACING)).await;
+    }
+    for outcome in client.settle(submitted).await {
+        let receipt = outcome.map_err(|why| why.to_string())?;
+        client
+            .until_visible(receipt)
+            .await
+            .map_err(|it| it.message)?;
+    }
+    Ok((batches / ROUND_BATCHES, held))
+}
+
+async fn offer(
+    client: &Client,
+    carried: &mut Carried,
+    stream: &Stream,
+    records: Records,
+) -> Result<Submitted, Refusal> {
+    client.until_credit(records.bytes()).await;
+    let records = records.into();
+    while client.check_batch(carried, stream, &records)?.is_some() {
+        sleep(USUAL_SPACING).await;
+    }
+    client.submit_confirmed(records, Via::Channel).await
+}
