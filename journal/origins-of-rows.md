@@ -55,7 +55,8 @@ The filling also replaced any row that a statement had updated before.
 |---|---|
 | Refuse statements during a second reading | A statement that was bound before the `ALTER` can still land during it. |
 | Guard the put by the table's count of records | Steady statements would starve the copier. |
-| **[Claim the table](../crates/cluster/gateway/src/transaction/hold.rs) for one fetch** | Chosen. Statements wait their turn, and the entry enters only if the claim is intact, so a paused copier can undo nothing. |
+| Claim the whole table for one fetch | Built first. `INSERT` waits for no claim, so ten a second, of any key, kept the copier from ever finishing. |
+| **[Claim the fetch's keys](../crates/cluster/gateway/src/transaction/hold.rs)** | Chosen. Updates and deletions wait their turn. The entry enters only if the claim is intact, so a paused copier can undo nothing. |
 
 The guard covers the whole entry, because the offsets and origins must not enter without their rows. A change that only fills added columns is now passed over if its row differs from it in any other.
 

@@ -204,6 +204,23 @@ def test_an_added_column_spares_a_row_that_a_statement_has_updated(cluster, kafk
     assert cluster.sql(f"SELECT n, w FROM {table} WHERE id = 1") == [(9, None)]
 
 
+def test_an_added_column_is_filled_beside_steady_insertions(cluster, kafka):
+    topic, count = Changes(kafka), 20_000
+    topic.send([(key, {"id": key, "w": 7}) for key in range(count)])
+    table = topic.table(cluster, "id INT PRIMARY KEY")
+    topic.await_copied(cluster, table)
+    cluster.sql(f"ALTER TABLE {table} ADD w INT")
+    with ThreadPoolExecutor(3) as pool:
+        filling = pool.submit(cluster.await_rows, f"SELECT count(w) FROM {table}", [(count,)])
+
+        def insert(key):
+            while not filling.done():
+                cluster.sql(f"INSERT INTO {table} (id) VALUES ({key})")
+
+        list(pool.map(insert, [-1, -2]))
+        filling.result()
+
+
 def test_no_row_returns_that_is_deleted_while_an_added_column_is_filled(cluster, kafka):
     topic, count, deleted = Changes(kafka), 40_000, set()
     topic.send([(key, {"id": key, "w": 7}) for key in range(count)])

@@ -345,7 +345,7 @@ impl Copier {
         Ok(claims.iter().flatten().all(|it| is_granted(it, &saved)))
     }
 
-    /// Returns false if the copier was stopped first, or if a table that it held has changed.
+    /// Returns false if the copier was stopped first, or if a key that it held has been written.
     fn save_gathered(&self, gathering: &mut Gathering, stop: &Stop) -> Result<bool> {
         let sorted = (gathering.stretches()).map(|it| it.take(&self.stream, &self.rejects));
         let mut sorted = sorted.collect::<Result<Vec<_>>>()?;
@@ -423,7 +423,12 @@ impl Copier {
             // Where rows have versions, a deletion outranks a repeated put.
             let is_ordered = self.stream.table.as_ref().is_some_and(Table::is_ordered);
             let hold = match is_ordered && !keys.is_empty() {
-                true => Some(self.client.hold(&self.stream).await?),
+                true => {
+                    let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
+                    let decoded = skewproof_http::decode_objects(&self.stream, &values);
+                    let (records, _) = decoded.map_err(anyhow::Error::msg)?;
+                    Some(self.client.hold(&self.stream, &records).await?)
+                }
                 false => None,
             };
             let rows = rows::existing(&self.client, &self.stream, &keys).await?;

@@ -1,10 +1,12 @@
 //! Lets a copier save records that it has computed from a table's rows, without undoing a statement.
 //!
-//! It claims every key before it reads, so that statements wait. Its entry then enters only if nothing else has.
+//! It claims their keys before it reads, so that statements wait. Its entry then enters only if those are untouched.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use skewproof_input::{Claim, Guard, Producer, Records, Verdict};
+use arrow::array::RecordBatch;
+use skewproof_input::{Claim, Guard, Producer, Records, Verdict, key_hashes};
 use skewproof_query::{SqlError, Stream};
 use tokio::time::{Instant, sleep};
 
@@ -12,17 +14,19 @@ use super::conflicts::conflict;
 use super::turns::{MAX_CONTENDING, PAUSE, Turn};
 use crate::Client;
 
-/// A claim on a whole table. Dropping it releases that.
+/// A claim on some keys of a table. Dropping it releases that.
 pub struct Hold(Turn);
 
 impl Client {
-    /// Returns once other commits of `table` wait, and reads see all that came before.
-    pub async fn hold(&self, table: &Stream) -> Result<Hold, SqlError> {
+    /// Returns once other commits of the keys of `records` wait, and reads see all that came before.
+    pub async fn hold(&self, table: &Stream, records: &RecordBatch) -> Result<Hold, SqlError> {
+        let key = table.table.as_ref().map_or(&[][..], |it| &it.key);
+        let keys = BTreeSet::from_iter(key_hashes(records, key));
         let claim = Claim {
             id: self.0.endpoint.unique(),
             since: 0,
-            key_slots: Vec::new(),
-            keys: None,
+            key_slots: key.iter().map(|at| table.slot(*at)).collect(),
+            keys: Some(keys.into_iter().collect()),
         };
         let mut turn = Turn::new(self, table, Arc::new(claim));
         let deadline = Instant::now() + MAX_CONTENDING;
@@ -40,7 +44,7 @@ impl Client {
 }
 
 impl Hold {
-    /// Saves `requests` in one entry, unless the table has changed. False if they are not known to have entered.
+    /// Saves `requests` in one entry, unless one of the keys has been written. False if they are not known to have entered.
     pub async fn save(mut self, requests: Vec<Records>) -> bool {
         let turn = &mut self.0;
         let guard = Guard::Held(turn.claim.id, turn.round);
