@@ -59,7 +59,8 @@ The model's crowd is an eighth of the real one, but it has as many cells. A vers
 Any followed group outside a threshold is mirrored, however few there are, so the random tests and the simulator meet mirrors in their small views too. One random test draws only such tops.
 
 We planted eleven faults, and those tests caught five. They missed a newly heavy key, a skip bound kept after mirroring, a vanished part's formula, a NULL part's nomination, a replaced cell's terms, and rounding beyond 2^53.
-Two tests were then added for the skip bound and the vanished part.
+Tests of their own now catch the middle four. Their first drafts did not, because a search mirrors nothing in a version that brings it no news.
+The first and the last are still not caught. The test of totals beyond a double's digits gives right answers, but apparently never reaches the exact comparison.
 
 ## Smaller changes
 

@@ -170,7 +170,10 @@ fn totals_that_differ_only_beyond_a_doubles_digits_are_ranked_exactly() {
     world.insert("a", groups.clone().flat_map(parts).collect());
     world.insert("c", groups.map(|g| ints(&[g, 0])).collect());
     let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY total DESC LIMIT 2")];
-    (0..3).for_each(|_| check(&mut world, readers));
+    for _ in 0..4 {
+        world.insert("a", vec![record(0, 0, 0, 0)]);
+        check(&mut world, readers);
+    }
     for g in [30, 20, 39, 39, 5, 30, 30] {
         world.insert("a", vec![record(0, g, 0, 1)]);
         check(&mut world, readers);
@@ -201,26 +204,54 @@ fn mirroring_a_large_crowd_holds_back_no_version_of_another_selection() {
     check_by_reading(&mut world, &mut top);
 }
 
+/// A search starts and stops mirroring only in versions that bring it news.
+fn raise_all(world: &mut World, readers: &mut [Reader]) {
+    for _ in 0..4 {
+        world.insert("c", vec![ints(&[JOB, 0])]);
+        check(world, readers);
+    }
+}
+
 #[test]
 fn a_group_that_has_been_left_far_behind_can_take_the_lead_again() {
     let mut world = crowd(60, &[]);
     let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY n DESC LIMIT 1")];
-    (0..3).for_each(|_| check(&mut world, readers));
+    raise_all(&mut world, readers);
     world.insert("c", vec![ints(&[0, 0]); 100]);
-    (0..3).for_each(|_| check(&mut world, readers));
+    raise_all(&mut world, readers);
     world.insert("a", vec![placement(30, 30, 7); 1000]);
     check(&mut world, readers);
 }
 
-#[test]
-fn a_mirrored_group_takes_the_lead_when_its_negative_part_vanishes() {
+/// Half of the cells may be replaced just as the part goes.
+fn lose_a_negative_part(is_replaced: impl Fn(usize) -> bool) {
     let mut world = crowd(12, &["a"]);
     let (gain, debt) = (placement(7, 7, 50), placement(7, 10, -51));
     world.insert("a", vec![gain, debt]);
     let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY cost DESC LIMIT 1")];
     world.insert("a", (12..60).map(|g| placement(g, g, 21)).collect());
     world.insert("c", (12..60).map(|g| ints(&[g, 0])).collect());
-    (0..3).for_each(|_| check(&mut world, readers));
+    raise_all(&mut world, readers);
     world.remove("a", |_, row| row[5] < placement(0, 0, 0)[5]);
+    for (cell, identity) in world.grid.identities.iter_mut().enumerate() {
+        *identity += u64::from(is_replaced(cell));
+    }
+    check(&mut world, readers);
+}
+
+#[test]
+fn a_mirrored_group_takes_the_lead_when_its_negative_part_vanishes() {
+    lose_a_negative_part(|_| false);
+    lose_a_negative_part(|cell| cell % 2 == 0);
+    lose_a_negative_part(|cell| cell % 2 == 1);
+}
+
+#[test]
+fn a_mirrored_group_takes_the_lead_when_its_sum_becomes_null() {
+    let mut world = crowd(60, &["a"]);
+    world.insert("a", vec![record(JOB, 40, 4, 0)]);
+    let readers = &mut [world.subscribe("SELECT * FROM v ORDER BY cost DESC LIMIT 1")];
+    raise_all(&mut world, readers);
+    world.remove("a", |_, row| row[1] == Value::Int(40) && !row[5].is_null());
     check(&mut world, readers);
 }
