@@ -89,6 +89,23 @@ A seed decides how many dashboards watch a busy machine. The `peaks` run deliver
 **The range's steps are not what sets the last p99.** The seconds after its three steps had 279, 311 and 391 ms. The worst seconds were 9, 24, 39 and 54, which are 15 s apart as checkpoints are.
 And every second second had 250 to 400 ms where its neighbours had about 155. Neither pattern has been traced to its cause.
 
+## In turn with fed8c1fc
+
+The same command, on 0991a57f and on fed8c1fc in turn, with the seeds 77300 to 77302. Young views ran with `--seconds 40 --shift-every 15`, and the old one with `--seconds 60 --shift-every 30 --head-start 15m --retention 2m`. Every run was exact on its sample.
+
+| View | Build | p99, ms | Worst second, ms | Cores |
+|---|---|---|---|---|
+| `peaks`, young | fed8c1fc | 139, 126, 130 | 207, 166, 197 | 5.3, 4.8, 4.9 |
+| | 0991a57f | 127, 134, 126 | 175, 192, 184 | 4.9, 4.8, 4.7 |
+| `task_peaks`, young | fed8c1fc | 172, 182, 172 | 243, 287, 245 | 8.1, 7.9, 7.7 |
+| | 0991a57f | **206, 217, 230** | **383, 455, 373** | 7.7, 7.6, 7.7 |
+| `task_peaks`, 15 minutes old | fed8c1fc | 851, 719, 811 | 1,175, 943, 1,815 | 14.9, 15.0, 14.9 |
+| | 0991a57f | 417, 333, 385 | **2,031**, 453, 479 | 9.8, 9.1, 9.8 |
+
+The old view is twice as fresh, on a third fewer cores, and none of its requests was refused, where fed8c1fc refused over 1,100 in each run. It still misses 250 ms. The single run above, with the unmerged change, had 202.
+
+**A young `task_peaks` has become about 40 ms staler**, in all three pairs. Its worst seconds are the first and those after a move of the hot job. We have not found which change did that.
+
 ## What is left
 
 - **A busy machine's panel holds up the shared lane.** Each of the machine's events changes its 59,000 parts, and it moves apart only once it has run through an allowance of 256,000. It begins in the shared lane again after a reconnection.
