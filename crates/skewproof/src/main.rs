@@ -16,6 +16,7 @@ mod node;
 mod output;
 mod private;
 mod process;
+mod resting;
 mod stopped;
 mod tuning;
 mod up;

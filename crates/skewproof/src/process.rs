@@ -2,7 +2,8 @@
 
 use std::fs::File;
 use std::path::Path;
-use std::time::Duration;
+use std::sync::Arc;
+use std::time::Instant;
 
 use anyhow::{Context, Result, bail};
 use rustix::fs::{FlockOperation, Mode, OFlags, fcntl_lock};
@@ -11,13 +12,14 @@ use rustix::process::{Flock, FlockType, Pid, Resource, Rlimit, fcntl_getlk, getr
 use tokio::runtime::{Builder, Handle};
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::resting::Resting;
+
 /// Set by `up` to its own process id, for the nodes that it starts.
 pub const PARENT_VARIABLE: &str = "SKEWPROOF_PARENT";
 
 const MAX_BLOCKING_THREADS: usize = 64;
 /// Many times what the deepest statement that is accepted needs. Only the part in use takes memory.
 const STACK_BYTES: usize = 16 << 20;
-const REST: Duration = Duration::from_millis(1);
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
@@ -68,14 +70,16 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
     outcome
 }
 
-/// Creates a second runtime, whose threads sleep briefly whenever they run out of work. Each
-/// wake-up then handles many small requests instead of one. The runtime lasts as long as the
-/// process.
+/// Creates a second runtime, whose threads [rest](Resting) whenever they run out of work. It lasts as long
+/// as the process.
 pub fn batching_pool(name: &str, threads: usize) -> Result<Handle> {
+    let resting = Arc::new(Resting::new(threads));
+    let woken = resting.clone();
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
-        .on_thread_park(|| std::thread::sleep(REST))
+        .on_thread_park(move || resting.rest(Instant::now(), std::thread::sleep))
+        .on_thread_unpark(move || woken.wake(Instant::now()))
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_stack_size(STACK_BYTES)
         .enable_all()
