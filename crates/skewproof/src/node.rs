@@ -395,13 +395,17 @@ async fn play(args: &Args) -> Result<()> {
         crate::allocator::keep_freed_memory();
     }
     #[cfg(all(target_os = "linux", target_env = "gnu"))]
-    if matches!(args.role, Role::Worker | Role::Router) {
-        let workers = if args.role == Role::Worker {
-            args.worker_threads
-        } else {
-            1
-        };
-        crate::allocator::huge_pages::take_once_large(threads.min(workers.into()))?;
+    {
+        use crate::allocator::ready::{Outlook, keep_ready};
+        let (workers, limit) = (
+            args.worker_threads.into(),
+            args.memory_limit_mib.map(|mib| (mib as usize) << 20),
+        );
+        match args.role {
+            Role::Worker => keep_ready(Outlook::of_workers(workers, threads, limit))?,
+            Role::Router => keep_ready(Outlook::of_router())?,
+            _ => {}
+        }
     }
     match args.role {
         Role::Worker => {

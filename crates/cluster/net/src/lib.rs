@@ -39,7 +39,7 @@ pub use frames::{FrameRows, SentFrames, send_frames};
 pub use heartbeats::heartbeats;
 pub use host::{Host, Usage, Work};
 pub use joint::JointCalls;
-pub use machine::Machine;
+pub use machine::{Machine, has_memory_to_spare};
 pub use message::{
     Call, ChangesCall, DeferredRows, DerivedFrame, Frame, Heartbeat, InputQuestion, LastRecords,
     LateRows, Load, NodeReport, Notice, Outcome, Part, Reply, Section, Setback, SourceAttempt,

@@ -102,6 +102,12 @@ impl Host for Machine {
     }
 }
 
+/// Whether at least a quarter of the machine's memory is available, and of the container's.
+pub fn has_memory_to_spare() -> bool {
+    let mut pools = [machine_memory(), container_memory()].into_iter().flatten();
+    pools.all(|(available, total)| available >= total / 4)
+}
+
 fn seconds(clock: ClockId) -> f64 {
     let time = clock_gettime(clock);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9

@@ -1,7 +1,9 @@
 //! The process's allocator, and how soon it gives memory back.
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-pub mod huge_pages;
+mod huge_pages;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod ready;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
@@ -48,7 +50,9 @@ unsafe impl GlobalAlloc for Counting {
 const PURGE_DELAY: c_int = 15;
 /// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
 /// rows at each one.
-const KEPT_MILLISECONDS: c_long = 60_000;
+const KEPT: Duration = Duration::from_secs(60);
+/// mimalloc's own choice.
+const USUALLY_KEPT: Duration = Duration::from_secs(1);
 /// A gateway keeps no freed memory while its subscribers' backlogs and updates take more than this,
 const SUBSCRIBERS_MARK_BYTES: usize = 8 << 20;
 /// or its running statements this.
@@ -61,6 +65,7 @@ const LOAD_CHECK: Duration = Duration::from_millis(50);
 unsafe extern "C" {
     safe fn mi_option_set_default(option: c_int, value: c_long);
     safe fn mi_malloc(size: usize) -> *mut u8;
+    fn mi_free(block: *mut u8);
     safe fn mi_collect(force: bool);
     #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;
@@ -69,7 +74,11 @@ unsafe extern "C" {
 /// For a role whose memory is mostly buffers that come and go. Otherwise the kernel takes them back
 /// after a second, and each page must be faulted in and cleared again.
 pub fn keep_freed_memory() {
-    mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
+    keep_freed_memory_for(KEPT);
+}
+
+fn keep_freed_memory_for(time: Duration) {
+    mi_option_set_default(PURGE_DELAY, time.as_millis() as c_long);
 }
 
 /// Gives freed memory back whenever a gateway's load is over a mark. Large updates, backlogs and syntax trees
@@ -97,8 +106,11 @@ mod tests {
 
     #[test]
     fn the_option_is_the_delay_of_a_second_and_is_lengthened() {
-        assert_eq!(mi_option_get(PURGE_DELAY), 1000);
+        assert_eq!(
+            mi_option_get(PURGE_DELAY),
+            USUALLY_KEPT.as_millis() as c_long
+        );
         keep_freed_memory();
-        assert_eq!(mi_option_get(PURGE_DELAY), KEPT_MILLISECONDS);
+        assert_eq!(mi_option_get(PURGE_DELAY), KEPT.as_millis() as c_long);
     }
 }
