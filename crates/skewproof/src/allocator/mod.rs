@@ -4,6 +4,7 @@
 mod huge_pages;
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub mod ready;
+mod recent;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
@@ -15,35 +16,60 @@ use skewproof_node::{Client, note_allocation};
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
 
-/// mimalloc, with a count of the bytes that each thread takes and gives back.
+/// mimalloc, with each thread's [`recent`] blocks, and a count of the bytes that it takes and gives back.
 struct Counting;
 
 #[allow(unsafe_code)]
-// SAFETY: each method passes its arguments on unchanged, and counting neither allocates nor panics.
+// SAFETY: every small block comes from mimalloc with its `recent::rounded` size, so it can stand for any of its
+// class. Counting neither allocates nor panics.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
-        match layout.align() <= align_of::<usize>() {
+        match is_small(layout) {
+            true => recent::take(layout.size())
+                .unwrap_or_else(|| mi_malloc(recent::rounded(layout.size()))),
             // Every block is aligned to a word, and this way to one is shorter.
-            true => mi_malloc(layout.size()),
+            false if layout.align() <= align_of::<usize>() => mi_malloc(layout.size()),
             false => unsafe { MiMalloc.alloc(layout) },
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
-        note_allocation(layout.size() as i64);
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        if !is_small(layout) {
+            note_allocation(layout.size() as i64);
+            return unsafe { MiMalloc.alloc_zeroed(layout) };
+        }
+        let block = unsafe { self.alloc(layout) };
+        if !block.is_null() {
+            unsafe { block.write_bytes(0, layout.size()) };
+        }
+        block
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         note_allocation(-(layout.size() as i64));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        if !(is_small(layout) && unsafe { recent::keep(block, layout.size()) }) {
+            unsafe { MiMalloc.dealloc(block, layout) }
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
-        note_allocation(size as i64 - layout.size() as i64);
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        let wanted = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        if !is_small(wanted) {
+            note_allocation(size as i64 - layout.size() as i64);
+            return unsafe { MiMalloc.realloc(block, layout, size) };
+        }
+        let new = unsafe { self.alloc(wanted) };
+        if !new.is_null() {
+            unsafe { new.copy_from_nonoverlapping(block, size.min(layout.size())) };
+            unsafe { self.dealloc(block, layout) };
+        }
+        new
     }
+}
+
+fn is_small(layout: Layout) -> bool {
+    layout.size() <= recent::MAX_BYTES && layout.align() <= recent::ALIGNMENT
 }
 
 /// `mi_option_purge_delay`, which the library's bindings do not name.
