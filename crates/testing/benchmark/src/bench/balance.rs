@@ -101,6 +101,18 @@ impl Steps {
         self.0.iter().flat_map(|step| step.gains.values()).sum()
     }
 
+    /// The gain in a second of all nodes together, while the feed ran. Samples go on until the views have
+    /// caught up, which may be much later.
+    pub fn rate_until(&self, end_s: f64) -> f64 {
+        let steps = match self.between(0.0, end_s) {
+            [] => &self.0,
+            steps => steps,
+        };
+        let seconds: f64 = steps.iter().map(|step| step.to_s - step.from_s).sum();
+        let gains = steps.iter().flat_map(|step| step.gains.values());
+        gains.sum::<f64>() / seconds
+    }
+
     /// The busiest node's gain over the mean, in the whole run.
     pub fn busiest_over_mean(&self) -> f64 {
         busiest_over_mean(&self.0)
@@ -166,6 +178,18 @@ mod tests {
             ViewBalance::measure("v", &samples, &[], 8.0, 8.0).imbalance,
             1.5
         );
+    }
+
+    #[test]
+    fn the_time_of_catching_up_is_not_counted_as_more_cores() {
+        let sample = |second: u32| Sample {
+            at_s: second.into(),
+            cpu_seconds: [("worker".into(), [("a".into(), f64::from(2 * second))].into())].into(),
+            ..Sample::default()
+        };
+        let samples = Vec::from_iter((0..=30).map(sample));
+        let steps = Steps::new(&samples, |sample| sample.cpu_seconds.get("worker"));
+        assert_eq!((steps.rate_until(10.0), steps.total()), (2.0, 60.0));
     }
 
     #[test]

@@ -45,6 +45,7 @@ pub struct Figures {
     pub seconds: u64,
     pub imbalance: f64,
     pub copies: f64,
+    /// It counts the time of catching up after the feed has ended.
     pub events_per_cpu_second: f64,
     /// In the worst window after the plan has settled.
     pub busiest_worker_cpu_over_mean: f64,
@@ -52,6 +53,7 @@ pub struct Figures {
     pub busiest_worker_total_cpu_over_mean: f64,
     /// At the end.
     pub busiest_worker_state_over_mean: f64,
+    /// While the feed ran.
     pub cores_by_role: BTreeMap<String, f64>,
     /// Resident bytes at the end.
     pub memory_by_role: BTreeMap<String, f64>,
@@ -126,8 +128,11 @@ impl Figures {
         let views = Vec::from_iter(trial.shapes.iter().map(|shape| balance(shape.view)));
         let cpu_of = |role: &str| Steps::new(&samples, |sample| sample.cpu_seconds.get(role));
         let (first, last) = (&samples[0], &samples[samples.len() - 1]);
-        let cores = |role: &String| (role.clone(), cpu_of(role).total() / length_s);
+        let cores = |role: &String| (role.clone(), cpu_of(role).rate_until(length_s));
         let cores_by_role: BTreeMap<_, _> = last.cpu_seconds.keys().map(cores).collect();
+        let cpu_seconds: f64 = cores_by_role.keys().map(|role| cpu_of(role).total()).sum();
+        let last_fed = samples[1..].iter().find(|it| it.at_s >= length_s);
+        let last_fed = last_fed.unwrap_or(last);
         let state = |sample: &Sample| sample.state_bytes.values().sum::<f64>();
         let mean_state = state(last) / last.state_bytes.len() as f64;
         let totals = &trial.producers.totals;
@@ -149,14 +154,14 @@ impl Figures {
             seconds: length_s as u64,
             imbalance: greatest(views.iter().map(|view| view.imbalance)),
             copies: greatest(views.iter().map(|view| view.copies)),
-            events_per_cpu_second: records / length_s / cores_by_role.values().sum::<f64>(),
+            events_per_cpu_second: records / cpu_seconds,
             busiest_worker_cpu_over_mean: cpu_of("worker").worst_settled_window(&moves, length_s),
             busiest_worker_total_cpu_over_mean: cpu_of("worker").busiest_over_mean(),
             busiest_worker_state_over_mean: greatest(last.state_bytes.values().copied())
                 / mean_state,
             cores_by_role,
             memory_by_role: last.memory_by_role.clone(),
-            bench_cores: (last.own_cpu_seconds - first.own_cpu_seconds) / length_s,
+            bench_cores: (last_fed.own_cpu_seconds - first.own_cpu_seconds) / (last_fed.at_s - first.at_s),
             ingest_bytes_per_record: totals.bytes.load(Relaxed) as f64 / last.acknowledged as f64,
             state_bytes: state(last),
             peak_state_bytes: greatest(samples.iter().map(state)),
