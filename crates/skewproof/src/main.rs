@@ -86,7 +86,9 @@ fn main() -> ExitCode {
 
 fn run(command: Command) -> Result<()> {
     let cores = process::cores();
+    allocator::LIFO.store(process::x("X_LIFO", 0) > 0, std::sync::atomic::Ordering::Relaxed);
     match &command {
+        _ if process::x("X_GHUGE", 0) > 0 => {}
         Command::Node(args) if args.role == node::Role::Gateway => process::forgo_huge_pages(),
         Command::Generate(_) => process::forgo_huge_pages(),
         _ => {}

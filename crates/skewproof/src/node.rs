@@ -215,7 +215,7 @@ impl Args {
     /// The size of the runtime's pool. Most roles have none, so that a thousand fit on a host.
     pub fn threads(&self) -> Option<usize> {
         let most = match self.role {
-            Role::Gateway => 16,
+            Role::Gateway => process::x("X_GT", 16) as usize,
             Role::Log => 4,
             Role::Worker | Role::Router | Role::Coordinator => return None,
         };
@@ -224,7 +224,7 @@ impl Args {
 
     /// More threads cost more for each request, and one takes about 20,000 requests a second.
     fn http_threads(&self) -> usize {
-        self.threads.map_or(process::cores().min(4), usize::from)
+        self.threads.map_or(process::cores().min(process::x("X_HT", 4) as usize), usize::from)
     }
 
     fn listen(&self) -> SocketAddr {

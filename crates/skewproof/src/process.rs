@@ -2,6 +2,8 @@
 
 use std::fs::File;
 use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -69,13 +71,26 @@ pub fn block_on(threads: Option<usize>, work: impl Future<Output = Result<()>>) 
 }
 
 /// Creates a second runtime, whose threads sleep briefly whenever they run out of work. Each
-/// wake-up then handles many small requests instead of one. The runtime lasts as long as the
-/// process.
+/// wake-up then handles many small requests instead of one. While one thread stays awake the others sleep
+/// for longer, so that a light load stays in one core's cache. The runtime lasts as long as the process.
 pub fn batching_pool(name: &str, threads: usize) -> Result<Handle> {
+    let awake = Arc::new(AtomicUsize::new(threads));
+    let (spare, short) = (Duration::from_micros(x("X_SPARE", 1000)), Duration::from_micros(x("X_REST", 1000)));
+    let woken = awake.clone();
+    let rest = move || {
+        let leave_to_another = |count| (count > 1).then(|| count - 1);
+        if awake.fetch_update(Relaxed, Relaxed, leave_to_another).is_ok() {
+            std::thread::sleep(spare);
+        } else {
+            std::thread::sleep(short);
+            awake.fetch_sub(1, Relaxed);
+        }
+    };
     let runtime = Builder::new_multi_thread()
         .worker_threads(threads)
         .thread_name(name)
-        .on_thread_park(|| std::thread::sleep(REST))
+        .on_thread_park(rest)
+        .on_thread_unpark(move || _ = woken.fetch_add(1, Relaxed))
         .max_blocking_threads(MAX_BLOCKING_THREADS)
         .thread_stack_size(STACK_BYTES)
         .enable_all()
@@ -170,3 +185,4 @@ pub fn holder(path: &Path) -> Option<Pid> {
         .ok()??
         .pid
 }
+pub fn x(name: &str, usual: u64) -> u64 { std::env::var(name).map_or(usual, |it| it.parse().unwrap()) }

@@ -2,6 +2,8 @@
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub mod huge_pages;
+mod recent;
+pub static LIFO: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
@@ -21,26 +23,31 @@ struct Counting;
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
-        match layout.align() <= align_of::<usize>() {
-            // Every block is aligned to a word, and this way to one is shorter.
-            true => mi_malloc(layout.size()),
+        match layout.align() <= 16 {
+            true => recent::take(layout.size()).unwrap_or_else(|| mi_malloc(recent::rounded(layout.size()))),
             false => unsafe { MiMalloc.alloc(layout) },
         }
     }
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
-        unsafe { MiMalloc.alloc_zeroed(layout) }
+        unsafe { MiMalloc.alloc_zeroed(Layout::from_size_align_unchecked(recent::rounded(layout.size()), layout.align())) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         note_allocation(-(layout.size() as i64));
+        if LIFO.load(std::sync::atomic::Ordering::Relaxed) && layout.align() <= 16 && recent::keep(block, layout.size()) { return; }
         unsafe { MiMalloc.dealloc(block, layout) }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        if size.max(layout.size()) <= 2048 && LIFO.load(std::sync::atomic::Ordering::Relaxed) { unsafe {
+            let new = self.alloc(Layout::from_size_align_unchecked(size, layout.align()));
+            if !new.is_null() { std::ptr::copy_nonoverlapping(block, new, size.min(layout.size())); self.dealloc(block, layout); }
+            return new;
+        } }
         note_allocation(size as i64 - layout.size() as i64);
-        unsafe { MiMalloc.realloc(block, layout, size) }
+        unsafe { MiMalloc.realloc(block, layout, recent::rounded(size)) }
     }
 }
 
@@ -61,6 +68,7 @@ const LOAD_CHECK: Duration = Duration::from_millis(50);
 unsafe extern "C" {
     safe fn mi_option_set_default(option: c_int, value: c_long);
     safe fn mi_malloc(size: usize) -> *mut u8;
+    fn mi_free(block: *mut u8);
     safe fn mi_collect(force: bool);
     #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;
