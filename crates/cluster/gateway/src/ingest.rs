@@ -8,7 +8,7 @@ use arrow::array::{AsArray, RecordBatch};
 use futures::future::{maybe_done, try_join, try_join_all};
 use skewproof_control::{ControlState, timing};
 use skewproof_follower::{home_of, placed_as};
-use skewproof_input::{Producer, Receipt, Records, Refusal, Saving, affinity_of, pack};
+use skewproof_input::{Producer, Receipt, Records, Refusal, Request, Saving, affinity_of, pack};
 use skewproof_log::{Log, Partition};
 use skewproof_query::{DELETED, SqlError, Stream};
 use tokio::time::{sleep, timeout};
@@ -28,6 +28,32 @@ pub struct Submitted {
     is_confirmed: bool,
 }
 
+/// Records in the form in which they wait for the log. Making it soon after they are decoded finds them in the cache.
+pub struct Posted {
+    /// The records.
+    pub request: Request,
+    only_deletes: bool,
+}
+
+impl From<Records> for Posted {
+    fn from(records: Records) -> Self {
+        Self {
+            only_deletes: only_deletes(&records.batch),
+            request: records.into(),
+        }
+    }
+}
+
+/// For a stream that is not a table.
+impl From<Request> for Posted {
+    fn from(request: Request) -> Self {
+        Self {
+            request,
+            only_deletes: false,
+        }
+    }
+}
+
 /// What is known of the deletions among some records.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Deletions {
@@ -37,23 +63,16 @@ pub(crate) enum Deletions {
     OfRowsRead,
 }
 
-/// Whether these records cannot make a table larger. One with a version column remembers each
+/// Whether every record is a deletion, if they are a table's.
+pub(crate) fn only_deletes(batch: &RecordBatch) -> bool {
+    let flags = (batch.column_by_name(DELETED)).and_then(|it| it.as_boolean_opt());
+    flags.is_some_and(|flags| flags.true_count() == batch.num_rows())
+}
+
+/// Whether such deletions cannot make a table larger. One with a version column remembers each
 /// deletion, so there a deletion of a key that has no row takes memory.
-fn only_shrink<'a>(
-    stream: &Stream,
-    mut batches: impl Iterator<Item = &'a RecordBatch>,
-    deletions: Deletions,
-) -> bool {
-    let Some(table) = &stream.table else {
-        return false;
-    };
-    let only_deletes = |batch: &RecordBatch| {
-        let flags = batch
-            .column_by_name(DELETED)
-            .and_then(|it| it.as_boolean_opt());
-        flags.is_some_and(|flags| flags.true_count() == batch.num_rows())
-    };
-    (table.is_ordered() || deletions == Deletions::OfRowsRead) && batches.all(only_deletes)
+fn only_shrink(stream: &Stream, deletions: Deletions) -> bool {
+    (stream.table.as_ref()).is_some_and(|it| it.is_ordered() || deletions == Deletions::OfRowsRead)
 }
 
 impl Client {
@@ -85,12 +104,12 @@ impl Client {
     }
 
     /// Refuses at once records that would now be refused anyway, so that overload costs no marker.
-    pub fn check_room(&self, stream: &Stream, records: &Records) -> Result<(), Refusal> {
-        let (state, batch) = (self.0.control.state(), &records.batch);
+    pub fn check_room(&self, stream: &Stream, posted: &Posted) -> Result<(), Refusal> {
+        let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
-        let why = self.refusal(&state, stream, [batch].into_iter(), Deletions::OfAnyKeys);
+        let why = self.refusal(&state, stream, posted.only_deletes, Deletions::OfAnyKeys);
         (why.map(Refusal::Overloaded).map_or(Ok(()), Err))
-            .inspect_err(|refusal| self.count_records(batch.num_rows() as u64, Some(refusal)))
+            .inspect_err(|refusal| self.count_records(posted.request.count(), Some(refusal)))
     }
 
     /// Waits, for `count` records that have come, until this gateway knows every definition that has been
@@ -106,10 +125,10 @@ impl Client {
     /// are sent `in_turn` to a table where the last record wins do not overtake each other.
     pub async fn submit_confirmed(
         &self,
-        records: Records,
+        records: Posted,
         in_turn: bool,
     ) -> Result<Submitted, Refusal> {
-        if let Some(commits) = self.unfinished_in(records.stream) {
+        if let Some(commits) = self.unfinished_in(records.request.stream) {
             Box::pin(commits.until_ended(self))
                 .await
                 .map_err(|it| Refusal::Overloaded(it.message))?;
@@ -124,14 +143,21 @@ impl Client {
     /// Every record passes here, so the log gets none that its readers could not take for its stream's.
     pub(crate) async fn submit_together(
         &self,
-        requests: Vec<Records>,
+        requests: Vec<impl Into<Posted>>,
         deletions: Deletions,
         in_turn: bool,
     ) -> Result<Submitted, Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
+        let mut grown = Vec::new();
+        let requests = Vec::from_iter(requests.into_iter().map(Into::into).map(|it: Posted| {
+            if !it.only_deletes && !grown.contains(&it.request.stream) {
+                grown.push(it.request.stream);
+            }
+            it.request
+        }));
         let first = requests.first().expect("there is a request");
-        let count: u64 = requests.iter().map(|it| it.batch.num_rows() as u64).sum();
+        let count: u64 = requests.iter().map(Request::count).sum();
         // The caller found the stream in this state or an earlier one, so the cluster's seed has
         // been set.
         let stream = first.stream;
@@ -143,31 +169,30 @@ impl Client {
         }
         // A copier's origins come after its table's records.
         let origins = state.catalog.origins_of(known);
-        let fits = |it: &Records| {
+        let fits = |it: &Request| {
             let own = origins.filter(|origins| origins.id == it.stream);
-            own.unwrap_or(known).fits(it.batch.schema_ref())
+            own.unwrap_or(known).fits(it.schema())
         };
         if !requests.iter().all(fits) {
             let why = format!("the records do not fit the columns of \"{}\"", known.name);
             return Err(Refusal::Unknown(why));
         }
         let in_turn = in_turn && known.table.as_ref().is_some_and(|it| it.is_ordered());
-        crate::sinks::outbox::check_writer(&state, known, &first.producer)?;
+        crate::sinks::outbox::check_writer(&state, known, first.producer())?;
         let partitions = match state.input_partitions() {
             Some(count) => count,
             None => self.input_partitions().await?,
         };
-        let partition = home_of(&state, known, &first.producer, partitions);
+        let partition = home_of(&state, known, first.producer(), partitions);
         let refusal = self.refusal(
             &state,
             known,
-            (requests.iter().filter(|it| it.stream == stream)).map(|it| &it.batch),
+            !grown.contains(&stream),
             deletions,
         );
         let refusal = refusal.or_else(|| {
             let origins = origins.filter(|it| requests.iter().any(|own| own.stream == it.id))?;
-            let own = requests.iter().filter(|it| it.stream == origins.id);
-            self.refusal(&state, origins, own.map(|it| &it.batch), deletions)
+            self.refusal(&state, origins, !grown.contains(&origins.id), deletions)
         });
         let saving = match refusal {
             Some(why) => Err(Refusal::Overloaded(why)),
@@ -230,15 +255,15 @@ impl Client {
 
     /// Why these records must be refused, if they must. Lack of memory is no reason to refuse those
     /// that free some.
-    pub(crate) fn refusal<'a>(
+    pub(crate) fn refusal(
         &self,
         state: &ControlState,
         stream: &Stream,
-        batches: impl Iterator<Item = &'a RecordBatch>,
+        only_deletes: bool,
         deletions: Deletions,
     ) -> Option<String> {
         let mut why = state.refusal(stream.id);
-        if why.is_some() && only_shrink(stream, batches, deletions) {
+        if why.is_some() && only_deletes && only_shrink(stream, deletions) {
             let mut with_room = state.clone();
             with_room.backpressure = Arc::default();
             why = with_room.refusal(stream.id);

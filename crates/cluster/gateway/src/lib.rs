@@ -56,7 +56,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, FutureExt};
-pub use ingest::Submitted;
+pub use ingest::{Posted, Submitted};
 pub use skewproof_control::Owner;
 use skewproof_control::{Command, ControlState, Version, timing};
 use skewproof_follower::{Control, Follower};

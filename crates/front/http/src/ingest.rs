@@ -20,7 +20,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use percent_encoding::percent_decode_str;
 use serde::{Deserialize, Serialize};
-use skewproof_gateway::Client;
+use skewproof_gateway::{Client, Posted};
 use skewproof_input::{
     DEFAULT_USER, MAX_RECORDS_BYTES, Producer, Receipt, Records, SEQUENCE_LIMIT,
 };
@@ -187,7 +187,7 @@ impl Ingest {
         let bytes = body.as_ref().map(|body| &body.bytes);
         let (mut stream, mut records) = self.resolve(&head, bytes).await?;
         let is_real = head.parameters.as_ref().is_ok_and(|it| !it.dry_run);
-        if let count @ 1.. = records.batch.num_rows() as u64 {
+        if let count @ 1.. = records.request.count() {
             if is_real {
                 self.client.check_room(&stream, &records)?;
             }
@@ -198,14 +198,14 @@ impl Ingest {
         }
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
 
-        let count = records.batch.num_rows() as u64;
-        let is_numbered = !records.producer.is_unnumbered();
+        let count = records.request.count();
+        let is_numbered = !records.request.producer().is_unnumbered();
         let mut saved = Saved {
             records: count,
-            next_sequence: is_numbered.then_some(records.sequence + count),
+            next_sequence: is_numbered.then_some(records.request.numbers().end),
             duplicates: wait.map(|_| 0),
         };
-        let affinity = HeaderValue::from(self.client.affinity(&stream, &records.producer));
+        let affinity = HeaderValue::from(self.client.affinity(&stream, records.request.producer()));
         if count > 0 && is_real {
             let submitted = self.client.submit_confirmed(records, false).await?;
             let receipt = self.client.settle(vec![submitted]).await.swap_remove(0)?;
@@ -245,13 +245,13 @@ impl Ingest {
         &self,
         head: &Head,
         body: Result<&Bytes, &Rejection>,
-    ) -> Result<(Arc<Stream>, Records), Rejection> {
+    ) -> Result<(Arc<Stream>, Posted), Rejection> {
         let mut tried = None;
         if let Some(stream) = self.client.catalog().stream(&head.stream)
             && !head.may_ignore_fields_of(stream)
         {
             let records = self.records(head, stream, body).await;
-            if records.as_ref().is_ok_and(|it| it.batch.num_rows() > 0) {
+            if records.as_ref().is_ok_and(|it| it.request.count() > 0) {
                 return Ok((stream.clone(), records?));
             }
             tried = Some((stream.clone(), records));
@@ -273,7 +273,7 @@ impl Ingest {
         head: &Head,
         stream: &Arc<Stream>,
         body: Result<&Bytes, &Rejection>,
-    ) -> Result<Records, Rejection> {
+    ) -> Result<Posted, Rejection> {
         if let Some(user) = &head.user {
             user.rights.check(Action::Produce(&stream.name))?;
         }
@@ -284,26 +284,29 @@ impl Ingest {
             parameters.unknown,
             parameters.empty_rows,
         )?;
-        let batch = self.decode(reading, stream, body).await?;
-        let user = self.user_name(head);
-        let records = Records {
-            stream: stream.id,
-            producer: match parameters.producer {
-                Some(name) => Producer::Client {
-                    user: user.clone(),
-                    name,
-                },
-                None => self.client.unnumbered_producer(),
+        let producer = match parameters.producer {
+            Some(name) => Producer::Client {
+                user: self.user_name(head).clone(),
+                name,
             },
-            sequence: parameters.sequence.unwrap_or(0),
-            skipped: 0,
-            batch,
+            None => self.client.unnumbered_producer(),
         };
-        if records.sequence > SEQUENCE_LIMIT - records.batch.num_rows() as u64 {
+        let (sequence, decoder) = (parameters.sequence.unwrap_or(0), self.decoder(stream));
+        let records = match decoder.decoder.decode_plain(reading, body) {
+            Some(columns) => Posted::from(skewproof_input::Request::of_raw(stream.id, producer, sequence, columns)),
+            None => Posted::from(Records {
+                stream: stream.id,
+                producer,
+                sequence,
+                skipped: 0,
+                batch: Box::pin(self.decode(reading, decoder, body)).await?,
+            }),
+        };
+        if records.request.numbers().end > SEQUENCE_LIMIT {
             let error = format!("expected sequence numbers below {SEQUENCE_LIMIT}");
             return Err(Rejection::invalid(error));
         }
-        if records.bytes() > MAX_RECORDS_BYTES {
+        if records.request.bytes > MAX_RECORDS_BYTES {
             return Err(too_many_records());
         }
         Ok(records)
@@ -360,10 +363,9 @@ impl Ingest {
     async fn decode(
         &self,
         reading: Reading,
-        stream: &Arc<Stream>,
+        stream: Arc<StreamDecoder>,
         body: &Bytes,
     ) -> Result<RecordBatch, Rejection> {
-        let stream = self.decoder(stream);
         let small_bytes = match reading.format {
             Format::Arrow => 1 << 20,
             _ => 64 << 10,

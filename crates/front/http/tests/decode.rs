@@ -10,6 +10,7 @@ use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use proptest::prelude::*;
 use proptest::sample::Index;
 use skewproof_http::{Decoder, Format, Rejection};
+use skewproof_input::{Records, Request, Stamp, pack_requests};
 use skewproof_query::{Column, Stream, Type, Value};
 
 const CSV: &str = "name,id,n,x,price,ok,day,at\r\n\"a,\"\"b\"\"\nlong enough\",1,-2,0.5,1.5,true,1970-01-03,1970-01-01 00:00:01\r\n\"\",2,,,,,,\n\n,3,,NaN,,,,";
@@ -383,6 +384,70 @@ proptest! {
                 }
                 let _ = decode(format, body);
             }
+        }
+    }
+}
+
+/// One batch of `rows` in the columns' own types, for a stream without decimals.
+fn plain_body(rows: usize) -> (Decoder, Vec<u8>) {
+    let mut stream = stream();
+    stream.columns.retain(|it| it.name != "price");
+    let some = |every: usize| (0..rows).map(move |row| (row % every != 1).then_some(row as i32 - 3));
+    let names = some(3).map(|it| it.map(|n| "é".repeat(n.rem_euclid(3) as usize)));
+    let times = some(5).map(|it| it.map(i64::from));
+    let columns: [(&str, ArrayRef); 7] = [
+        ("name", Arc::new(StringArray::from_iter(names))),
+        ("id", Arc::new(Int64Array::from_iter_values(0..rows as i64))),
+        ("n", Arc::new(Int32Array::from_iter(some(2)))),
+        ("x", Arc::new(Float64Array::from_iter(some(7).map(|it| it.map(f64::from))))),
+        ("ok", Arc::new(BooleanArray::from_iter(some(4).map(|it| it.map(|n| n % 3 == 0))))),
+        ("day", Arc::new(Date32Array::from_iter(some(99)))),
+        ("at", Arc::new(TimestampMicrosecondArray::from_iter(times))),
+    ];
+    let write = || {
+        let batch = RecordBatch::try_from_iter(columns)?;
+        let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
+        writer.write(&batch)?;
+        writer.into_inner()
+    };
+    let (decoder, body) = (Decoder::new(Arc::new(stream)), write().expect("valid columns"));
+    assert!(decoder.decode(Format::Arrow, &body.clone().into()).is_ok());
+    (decoder, body)
+}
+
+/// Returns whether the quick reader took `body`, in which case the general one must give the same entry.
+fn is_read_quickly(decoder: &Decoder, body: Vec<u8>) -> bool {
+    let body = body.into();
+    let Some(columns) = decoder.decode_plain(Format::Arrow, &body) else {
+        return false;
+    };
+    let general = Request::from(Records {
+        batch: decoder.decode(Format::Arrow, &body).expect("it is valid"),
+        ..Records::none(1, "p".into())
+    });
+    let quick = Request::of_raw(1, "p".into(), 0, columns);
+    let packed = |request: Request| (request.bytes, pack_requests(&[request], Stamp::default()));
+    assert_eq!(packed(quick), packed(general));
+    true
+}
+
+#[test]
+fn a_plain_body_is_saved_as_if_arrays_had_been_made() {
+    for rows in [1, 2, 8, 63, 64, 65, 128, 700] {
+        let (decoder, body) = plain_body(rows);
+        assert!(is_read_quickly(&decoder, body), "{rows} rows");
+    }
+}
+
+#[test]
+fn the_quick_reader_takes_no_damaged_body_that_the_general_one_refuses_or_reads_otherwise() {
+    let (decoder, body) = plain_body(11);
+    for at in 0..body.len() {
+        assert!(!is_read_quickly(&decoder, body[..at].to_vec()) || at == body.len() - 8);
+        for byte in [0, 1, 2, 0x7f, 0x80, 0xff, body[at] ^ 1, body[at] ^ 8] {
+            let mut damaged = body.clone();
+            damaged[at] = byte;
+            is_read_quickly(&decoder, damaged);
         }
     }
 }

@@ -160,12 +160,12 @@ impl Appender {
     pub fn submit(
         &self,
         partition: u32,
-        records: Vec<Records>,
+        records: Vec<impl Into<Request>>,
         is_in_turn: bool,
     ) -> Result<Saving, Refusal> {
-        let first = records.first().map(|it| &it.producer);
+        let records: Vec<Request> = records.into_iter().map(Into::into).collect();
+        let first = records.first().map(Request::producer);
         let is_stage = matches!(first, Some(Producer::Guarded(Guard::Stage(_))));
-        let records = Vec::from_iter(records.into_iter().map(Request::from));
         let bytes = records.iter().map(|it| it.bytes).sum::<usize>();
         // A stage's head does not count against the limit of its records.
         let bytes = bytes - if is_stage { records[0].bytes } else { 0 };

@@ -12,6 +12,7 @@
 //! it needs no catalog.
 
 use std::borrow::Cow;
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{RecordBatch, RecordBatchOptions};
@@ -23,7 +24,7 @@ use serde::{Deserialize, Serialize};
 use crate::block::{Allowance, Block};
 use crate::column::Column;
 use crate::flat::Flat;
-use crate::{Guard, Malformed, Producer, Records, SEQUENCE_LIMIT};
+use crate::{Guard, Malformed, Producer, RawColumns, Records, SEQUENCE_LIMIT};
 
 /// The number 4 is taken: it marks a piece of an entry.
 const FORMAT_VERSION: u8 = 3;
@@ -99,6 +100,7 @@ impl Section {
 
 /// [`Records`] that wait to be packed.
 pub struct Request {
+    /// The stream's id.
     pub stream: u64,
     /// See [`Records::bytes`].
     pub bytes: usize,
@@ -134,6 +136,42 @@ impl From<Records> for Request {
 }
 
 impl Request {
+    /// The same as [`Records`] with these columns, and with no numbers skipped.
+    pub fn of_raw(stream: u64, producer: Producer, sequence: u64, columns: RawColumns) -> Self {
+        Self {
+            stream,
+            bytes: columns.bytes + producer.bytes(),
+            run: Run {
+                producer,
+                sequence,
+                skipped: 0,
+                rows: columns.flat.rows.try_into().unwrap_or(u32::MAX),
+            },
+            schema: columns.schema,
+            values: Values::Flat(columns.flat),
+        }
+    }
+
+    /// Whose numbers its records use.
+    pub fn producer(&self) -> &Producer {
+        &self.run.producer
+    }
+
+    /// The numbers of its records.
+    pub fn numbers(&self) -> Range<u64> {
+        self.run.sequence..self.run.sequence.saturating_add(self.count())
+    }
+
+    /// How many records it has.
+    pub fn count(&self) -> u64 {
+        self.run.rows.into()
+    }
+
+    /// The schema of its records.
+    pub fn schema(&self) -> &Schema {
+        &self.schema
+    }
+
     fn flat(&self) -> Result<Cow<'_, Flat>, Malformed> {
         match &self.values {
             Values::Flat(flat) => Ok(Cow::Borrowed(flat)),
@@ -153,6 +191,7 @@ pub fn pack_stamped(requests: &[Records], stamp: Stamp) -> Result<Bytes, Malform
     pack_requests(&requests, stamp)
 }
 
+/// The same for records that have been made ready.
 pub fn pack_requests(requests: &[Request], stamp: Stamp) -> Result<Bytes, Malformed> {
     let (mut manifest, mut columns) = (Vec::new(), Vec::new());
     for requests in sections(requests) {

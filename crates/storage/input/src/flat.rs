@@ -17,24 +17,27 @@ use arrow::datatypes::{
 use crate::Malformed;
 use crate::column::text_of;
 
-const WORD_BITS: usize = i64::BITS as usize;
+pub const WORD_BITS: usize = i64::BITS as usize;
 
 #[derive(Clone)]
 pub struct Flat {
-    rows: usize,
-    words: Vec<i64>,
-    text: Vec<u8>,
+    pub rows: usize,
+    pub words: Vec<i64>,
+    pub text: Vec<u8>,
 }
 
 impl Flat {
-    pub fn new(batch: &RecordBatch) -> Result<Self, Malformed> {
-        let rows = batch.num_rows();
-        let words = batch.num_columns() * (rows + 1 + rows.div_ceil(WORD_BITS));
-        let mut flat = Self {
+    pub fn with_room(rows: usize, columns: usize) -> Self {
+        let words = columns * (rows + 1 + rows.div_ceil(WORD_BITS));
+        Self {
             rows,
             words: Vec::with_capacity(words.min(crate::MAX_RECORDS_BYTES / 8)),
             text: Vec::new(),
-        };
+        }
+    }
+
+    pub fn new(batch: &RecordBatch) -> Result<Self, Malformed> {
+        let mut flat = Self::with_room(batch.num_rows(), batch.num_columns());
         (batch.columns().iter()).try_for_each(|array| flat.add_column(array.as_ref()))?;
         Ok(flat)
     }

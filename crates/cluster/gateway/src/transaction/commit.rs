@@ -135,7 +135,7 @@ impl Changes {
             let (mut refusal, mut bytes) = (None, 0);
             for written in self.held()?.written.iter().filter(|it| it.has_records()) {
                 let (stream, batches) = (written.target(draft.catalog())?, written.since(0));
-                let why = || client.refusal(&state, stream, batches.iter(), Deletions::OfRowsRead);
+                let why = || client.refusal(&state, stream, batches.iter().all(crate::ingest::only_deletes), Deletions::OfRowsRead);
                 refusal = refusal.or_else(why);
                 bytes += written.extent.bytes;
             }

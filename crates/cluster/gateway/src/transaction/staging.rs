@@ -162,7 +162,7 @@ impl Part {
         let partitions = client.input_partitions().await?;
         crate::sinks::outbox::check_writer(&state, stream, &producer)?;
         if let Some(why) =
-            client.refusal(&state, stream, self.batches.iter(), Deletions::OfRowsRead)
+            client.refusal(&state, stream, self.batches.iter().all(crate::ingest::only_deletes), Deletions::OfRowsRead)
         {
             return Err(Refusal::Overloaded(why));
         }

@@ -23,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, AsArray, RecordBatch, new_null_array};
 use arrow::datatypes::SchemaRef;
 use bytes::Bytes;
-use skewproof_input::MAX_RECORDS_BYTES;
+use skewproof_input::{MAX_RECORDS_BYTES, RawColumns};
 use skewproof_query::{Stream, Type};
 
 pub use self::apart::{DECODER_COMMAND, decode_for_parent, offer_decoders};
@@ -102,6 +102,14 @@ impl Decoder {
             Format::Arrow => ipc::has_more_than_columns(&self.usual_header, body, is_passed_over),
             _ => false,
         }
+    }
+
+    /// A quick way to the records of most small Arrow bodies. If it gives none, [`Self::decode`] must be asked.
+    pub fn decode_plain(&self, reading: impl Into<Reading>, body: &Bytes) -> Option<RawColumns> {
+        let reading: Reading = reading.into();
+        let is_arrow = reading.format == Format::Arrow && reading.compression.is_none();
+        let usual = self.usual_header.get().filter(|_| is_arrow)?;
+        ipc::plain::decode((&self.stream, &self.schema), usual, body)
     }
 
     /// The records in `body`. Columns match by name, and one that is left out is NULL.

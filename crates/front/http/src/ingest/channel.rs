@@ -17,8 +17,7 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::{BoxFuture, join};
 use serde::{Deserialize, Serialize};
-use skewproof_gateway::Submitted;
-use skewproof_input::Records;
+use skewproof_gateway::{Posted, Submitted};
 use skewproof_query::Stream;
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
@@ -50,7 +49,7 @@ struct Decoded {
     body: Bytes,
     room: Claim,
     stream: Arc<Stream>,
-    records: Records,
+    records: Posted,
 }
 
 /// A batch, and its place among those that wait for an answer.
@@ -198,7 +197,7 @@ impl Ingest {
         let (mut streams, mut group) = (BTreeSet::new(), Vec::new());
         while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
             let decoded = group.iter().filter_map(|it| it.0.as_ref().ok());
-            let count = decoded.map(|it| it.records.batch.num_rows() as u64).sum();
+            let count = decoded.map(|it| it.records.request.count()).sum();
             let confirmed = match count {
                 0 => Ok(()),
                 _ => self.client.confirm_names(count).await,
@@ -238,7 +237,7 @@ impl Ingest {
             parameters.sequence = label.sequence;
         }
         let (stream, records) = self.resolve(head, Ok(&body.bytes)).await?;
-        if records.batch.num_rows() > 0 {
+        if records.request.count() > 0 {
             self.client.check_room(&stream, &records)?;
         }
         Ok(Decoded {
@@ -257,9 +256,9 @@ impl Ingest {
             true => Box::pin(self.resolve(head, Ok(&batch.body))).await?,
             false => (batch.stream, batch.records),
         };
-        let affinity = || self.client.affinity(&stream, &records.producer);
+        let affinity = || self.client.affinity(&stream, records.request.producer());
         let affinity = (!streams.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
-        let submitted = match records.batch.num_rows() {
+        let submitted = match records.request.count() {
             0 => None,
             _ => Some(self.client.submit_confirmed(records, true).await?),
         };

@@ -6,6 +6,7 @@
 
 mod arrays;
 mod lz4;
+pub mod plain;
 mod schema;
 
 use std::borrow::Cow;
@@ -36,6 +37,8 @@ pub struct Header {
     bytes: Box<[u8]>,
     /// For each field, the stream's column that it fills, and how it is laid out.
     fields: Vec<(usize, SourceColumn)>,
+    /// Present if a body with it may be [`plain`].
+    places: Option<Vec<plain::Place>>,
 }
 
 /// Decodes an IPC stream. `usual` caches the first valid header, so that an identical one need not
@@ -172,13 +175,14 @@ impl Header {
             let source = SourceColumn::of(field).ok_or_else(|| mismatch(unsupported()));
             source.map(|it| (column, it))
         };
-        let fields = declared
+        let fields: Vec<_> = declared
             .iter()
             .zip(header)
             .map(field)
             .collect::<Result<_, _>>()?;
         Ok(Self {
             bytes: body[..messages.position].into(),
+            places: plain::places(stream, &fields),
             fields,
         })
     }
