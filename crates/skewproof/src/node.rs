@@ -401,7 +401,12 @@ async fn play(args: &Args) -> Result<()> {
         } else {
             1
         };
-        crate::allocator::huge_pages::take_once_large(threads.min(workers.into()))?;
+        let outlook = crate::allocator::ready::Outlook {
+            threads: threads.min(workers.into()),
+            is_whole_machine: workers > 1 && process::x("X_READY", 0) > 1,
+            limit_bytes: (args.memory_limit_mib).map(|mib| usize::from(workers) * ((mib as usize) << 20)),
+        };
+        crate::allocator::ready::keep_ready(outlook, args.role == Role::Router)?;
     }
     match args.role {
         Role::Worker => {

@@ -19,7 +19,6 @@ pub const PARENT_VARIABLE: &str = "SKEWPROOF_PARENT";
 const MAX_BLOCKING_THREADS: usize = 64;
 /// Many times what the deepest statement that is accepted needs. Only the part in use takes memory.
 const STACK_BYTES: usize = 16 << 20;
-const REST: Duration = Duration::from_millis(1);
 
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)

@@ -229,7 +229,7 @@ impl Client {
         let tasks = [
             client.clone().listen(follower, inbox).boxed(),
             marking(waiting, Duration::ZERO),
-            marking(unconfirmed, timing::CONFIRMATION_SPACING),
+            marking(unconfirmed, Duration::from_millis({ static X: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var("X_MARK").map_or(10, |it| it.parse().unwrap())); *X })),
             client.clone().log_batches().map(Ok).boxed(),
             client.clone().renew_views().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),

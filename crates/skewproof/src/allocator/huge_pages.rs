@@ -12,7 +12,6 @@
 
 use std::ffi::c_void;
 use std::ops::Range;
-use std::time::Duration;
 
 use super::mi_option_set_default;
 
@@ -20,9 +19,6 @@ use super::mi_option_set_default;
 const ALLOW_THP: std::ffi::c_int = 43;
 /// mimalloc's arenas are at least this large, and no stack is.
 const MIN_ARENA_BYTES: usize = 128 << 20;
-const LOOK_INTERVAL: Duration = Duration::from_secs(1);
-/// Huge pages waste about a sixth of this.
-const LARGE_BYTES_A_THREAD: usize = 128 << 20;
 
 // SAFETY: this is mimalloc's declaration, and it may be called at any time.
 unsafe extern "C" {
@@ -41,26 +37,26 @@ static START_WITH_SMALL_PAGES: extern "C" fn() = {
     start
 };
 
-/// Starts a thread that asks for huge pages while the process is large for so many busy `threads`.
-pub fn take_once_large(threads: usize) -> std::io::Result<()> {
-    let keep_looking = move || {
-        let mut advised = Vec::new();
-        loop {
-            std::thread::sleep(LOOK_INTERVAL);
-            if resident_bytes().is_some_and(|bytes| bytes >= threads * LARGE_BYTES_A_THREAD) {
-                let all = arenas();
-                (all.iter().filter(|it| !advised.contains(*it))).for_each(advise);
-                advised = all;
-            }
-        }
-    };
-    if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
-        (std::thread::Builder::new().name("huge-pages".into())).spawn(keep_looking)?;
-    }
-    Ok(())
+/// The arenas that have been given huge pages.
+#[derive(Default)]
+pub struct HugePages {
+    advised: Vec<Range<usize>>,
 }
 
-fn resident_bytes() -> Option<usize> {
+impl HugePages {
+    /// Asks for huge pages in all arenas, unless those that have them hold all the runs that are used `next`.
+    pub fn take(&mut self, next: &[Range<usize>]) {
+        let is_advised = |run: &Range<usize>| self.advised.iter().any(|it| it.contains(&run.start));
+        let is_done = !next.is_empty() && next.iter().all(is_advised);
+        if !is_done && std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
+            let all = arenas();
+            (all.iter().filter(|it| !self.advised.contains(*it))).for_each(advise);
+            self.advised = all;
+        }
+    }
+}
+
+pub fn resident_bytes() -> Option<usize> {
     let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
     let pages: usize = counts.split_whitespace().nth(1)?.parse().ok()?;
     Some(pages * rustix::param::page_size())

@@ -1,7 +1,9 @@
 //! The process's allocator, and how soon it gives memory back.
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
-pub mod huge_pages;
+mod huge_pages;
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub mod ready;
 mod recent;
 pub static LIFO: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
 
@@ -55,7 +57,9 @@ unsafe impl GlobalAlloc for Counting {
 const PURGE_DELAY: c_int = 15;
 /// How long freed memory is kept. It covers several checkpoints, since a router frees its cached
 /// rows at each one.
-const KEPT_MILLISECONDS: c_long = 60_000;
+const KEPT: Duration = Duration::from_secs(60);
+/// mimalloc's own choice.
+const USUALLY_KEPT: Duration = Duration::from_secs(1);
 /// A gateway keeps no freed memory while its subscribers' backlogs and updates take more than this,
 const SUBSCRIBERS_MARK_BYTES: usize = 8 << 20;
 /// or its running statements this.
@@ -77,7 +81,11 @@ unsafe extern "C" {
 /// For a role whose memory is mostly buffers that come and go. Otherwise the kernel takes them back
 /// after a second, and each page must be faulted in and cleared again.
 pub fn keep_freed_memory() {
-    mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
+    keep_freed_memory_for(KEPT);
+}
+
+fn keep_freed_memory_for(time: Duration) {
+    mi_option_set_default(PURGE_DELAY, time.as_millis() as c_long);
 }
 
 /// Gives freed memory back whenever a gateway's load is over a mark. Large updates, backlogs and syntax trees
@@ -105,8 +113,8 @@ mod tests {
 
     #[test]
     fn the_option_is_the_delay_of_a_second_and_is_lengthened() {
-        assert_eq!(mi_option_get(PURGE_DELAY), 1000);
+        assert_eq!(mi_option_get(PURGE_DELAY), USUALLY_KEPT.as_millis() as c_long);
         keep_freed_memory();
-        assert_eq!(mi_option_get(PURGE_DELAY), KEPT_MILLISECONDS);
+        assert_eq!(mi_option_get(PURGE_DELAY), KEPT.as_millis() as c_long);
     }
 }

@@ -51,7 +51,7 @@ impl Outlook {
 
     /// How many empty runs to keep touched.
     fn runs_ahead(self, resident: usize) -> usize {
-        match self.is_large(resident) && self.has_room(resident) {
+        match crate::process::x("X_READY", 0) > 0 && self.is_large(resident) && self.has_room(resident) {
             true => MAX_RUNS.min(1 + resident / HELD_BYTES_A_RUN),
             false => 0,
         }

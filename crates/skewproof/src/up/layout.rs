@@ -64,7 +64,7 @@ fn default_input_partitions(args: &Args) -> u32 {
 
 /// The flags of a process with several workers. The processes divide the host's cores among them.
 fn worker_threads(args: &Args) -> Option<[(&'static str, String); 2]> {
-    let threads = crate::process::cores().div_ceil(args.workers as usize);
+    let threads = (crate::process::x("X_CORES", crate::process::cores() as u64) as usize).div_ceil(args.workers as usize);
     (args.worker_threads > 1).then(|| {
         [
             ("--worker-threads", args.worker_threads.to_string()),
