@@ -8,11 +8,15 @@ use std::sync::OnceLock;
 
 use arrow::array::{RecordBatch, UInt32Array};
 use arrow::compute::{concat_batches, take_record_batch};
+use futures::FutureExt;
+use futures::future::join_all;
 use skewproof_input::{Fresh, Malformed};
 use skewproof_join::{Inputs, Program, Projector};
 use skewproof_query::{ColumnTest, Expr, Input, Value, View};
 use skewproof_sieve::{Index, Sieve, keys_of_array};
 use skewproof_transfer::{Pace, Routable};
+
+use crate::crew::Crew;
 
 /// A view's work on this many records is not interrupted.
 const BATCH_RECORDS: usize = 32 << 10;
@@ -89,6 +93,37 @@ impl Decoded {
         read: &BTreeSet<(u64, usize)>,
         pace: &Pace,
     ) -> Result<Self, Malformed> {
+        Self::in_steps(lists, read, async || pace.step().await).await
+    }
+
+    /// The same on the crew's threads, so that neither the work nor its page faults delay any frame.
+    pub async fn by_crew(
+        lists: &[&[Fresh]],
+        read: &BTreeSet<(u64, usize)>,
+        (crew, pace): (&Crew, &Pace),
+    ) -> Result<Self, Malformed> {
+        let decode = |entries: &&[Fresh]| {
+            let (entries, read) = (entries.to_vec(), read.clone());
+            crew.run(move || Self::in_steps(&[&entries], &read, async || {}).now_or_never())
+        };
+        let mut all = Self(BTreeMap::new());
+        for (list, one) in (0..).zip(join_all(lists.iter().map(decode)).await) {
+            let Some(one) = one.flatten() else {
+                return Self::new(lists, read, pace).await;
+            };
+            for (stream, batches) in one?.0 {
+                let batches = batches.into_iter().map(|(_, records)| (list, records));
+                all.0.entry(stream).or_default().extend(batches);
+            }
+        }
+        Ok(all)
+    }
+
+    async fn in_steps(
+        lists: &[&[Fresh]],
+        read: &BTreeSet<(u64, usize)>,
+        step: impl AsyncFn(),
+    ) -> Result<Self, Malformed> {
         let mut decoded = Self(BTreeMap::new());
         let is_read = |stream| read.contains(&(stream, usize::MAX));
         for (list, entries) in lists.iter().enumerate() {
@@ -113,7 +148,7 @@ impl Decoded {
                     }
                 };
                 entry.decode(|stream, slot| read.contains(&(stream, slot)), take)?;
-                pace.step().await;
+                step().await;
             }
             open.into_iter()
                 .for_each(|(stream, (batches, _))| decoded.add(stream, list, batches));

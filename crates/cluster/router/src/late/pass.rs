@@ -94,7 +94,11 @@ impl Pass {
         let (order, read) = self.choose(visit, striders, &mut outcome, pace).await;
         let is_first = matches!(visit, Visit::First(_));
         let lists = Vec::from_iter(self.partitions.iter().map(|it| &it.entries[..]));
-        let decoded = Decoded::new(&lists, &read, pace).await?;
+        let is_long = order.iter().map(|(time, _)| *time).sum::<Duration>() > LONG_PASS;
+        let decoded = match is_long && crew.size() > 0 {
+            true => Decoded::by_crew(&lists, &read, (crew, pace)).await?,
+            false => Decoded::new(&lists, &read, pace).await?,
+        };
         let records = self.entries().map(Fresh::records).sum();
         let empty = Vec::from_iter(self.partitions.iter().map(|it| (it.partition, Vec::new())));
         for (&worker, _) in layout
@@ -113,7 +117,6 @@ impl Pass {
                 },
             );
         }
-        let is_long = order.iter().map(|(time, _)| *time).sum::<Duration>() > LONG_PASS;
         let waiting = order
             .iter()
             .filter_map(|(_, id)| striders.remove_entry(id))
