@@ -18,8 +18,9 @@ So sources now go first. The retries remain, for a view that loses a column toge
 
 `apply` drops nothing. A folder cannot say whether a view that it lacks was deleted or is another team's, and a dropped view may be the only record of trimmed input.
 
+At first a reader could have a guess at a sink's whole URL and headers confirmed, since the right guess needs no statement. Only its owner or an administrator may now name a sink in a script.
+
 ## What remains
 
 - dbt needs one file of macros. Without it, the gateway never sees the edited text.
-- A reader can have a guess at a sink's whole URL and headers confirmed, since the right guess needs no statement. That is no easier than trying it on the webhook, only quieter.
 - Two views that must change together, as when a column is renamed in both, take two rounds.

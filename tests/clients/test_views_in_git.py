@@ -138,6 +138,24 @@ def test_a_user_applies_only_to_its_own_views(tmp_path: Path) -> None:
         assert cluster.sql("SELECT owner FROM skewproof.views WHERE view = 'own'") == [("team",)]
 
 
+def test_a_user_cannot_try_guesses_at_the_secrets_of_anothers_sink(tmp_path: Path, webhook: Webhook) -> None:
+    credentials = Credentials(tmp_path / "credentials")
+    token = credentials.add_user("team", "--create-views", "--sink-to", f"{webhook.base}/*")
+    sink = f"CREATE SINK {{}} FROM spending WITH (webhook = '{webhook.base}/{{}}')"
+    with SecuredCluster(tmp_path / "cluster", credentials, workers=1) as cluster:
+        cluster.sql(f"{SOURCES}; {SPENDING}; {sink.format('hook', 'hush')}")
+        file, flags = tmp_path / "v.sql", ["--sql", cluster.sql_urls[0], "--ca", credentials.directory / "ca.pem"]
+
+        def try_out(name: str, secret: str) -> tuple[int, str]:
+            file.write_text(sink.format(name, secret))
+            done = subprocess.run([BINARY, "apply", file, *flags], env={"SKEWPROOF_TOKEN": token}, capture_output=True, text=True)
+            return done.returncode, done.stderr
+
+        status, words = try_out("hook", "hush")
+        assert status == 1 and "another user owns" in words and try_out("hook", "wrong") == (status, words)
+        assert [try_out("own", "hush")[0] for _ in range(2)] == [0, 0]
+
+
 def test_dbt_deploys_an_edited_model_with_no_gap(tmp_path: Path, webhook: Webhook) -> None:
     project = shutil.copytree(ROOT / "tests/clients/dbt", tmp_path / "project")
     shutil.copytree(ROOT / "deploy/dbt", project / "macros")

@@ -358,6 +358,12 @@ impl Client {
         self.0.control.state().catalog.clone()
     }
 
+    /// Whether `user` owns the view or sink with this id.
+    pub fn is_owned_by(&self, id: u64, user: &str) -> bool {
+        let state = self.0.control.state();
+        state.owners.of(id).is_some_and(|it| *it.name == *user)
+    }
+
     /// The streams and views, with every definition that has returned on any gateway.
     pub async fn fresh_catalog(&self) -> Result<Arc<Catalog>, SqlError> {
         Ok(self.fresh_state().await?.catalog.clone())

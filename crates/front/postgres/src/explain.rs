@@ -1,6 +1,7 @@
 //! EXPLAIN: how a view is spread over the workers, or how a query would be if it became one.
 //! With ANALYZE, also what each of its parts has cost.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -19,10 +20,19 @@ use crate::error::timed_out;
 pub(crate) const COLUMN: &str = "QUERY PLAN";
 const SCRIPT_TIME_LIMIT: Duration = Duration::from_secs(30);
 
-pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<String>, SqlError> {
+/// `user` is `None` for an administrator.
+pub(crate) async fn lines(
+    client: &Client,
+    subject: &Explained,
+    user: Option<&str>,
+) -> Result<Vec<String>, SqlError> {
     let catalog = client.fresh_catalog().await?;
     if let Explained::Definitions(script) = subject {
-        return definitions(catalog, script.clone()).await;
+        let sinks = catalog.sinks.values().map(|it| it.id);
+        let own = BTreeSet::from_iter(
+            sinks.filter(|id| user.is_none_or(|it| client.is_owned_by(*id, it))),
+        );
+        return definitions(catalog, script.clone(), own).await;
     }
     // A reader may have any query compiled, so this is as careful as the trial of a definition.
     let (view, inner) = within_effort(|| contain_definition(|| catalog.explained(subject)))?;
@@ -66,6 +76,7 @@ pub(crate) async fn lines(client: &Client, subject: &Explained) -> Result<Vec<St
 async fn definitions(
     catalog: Arc<Catalog>,
     script: Option<String>,
+    own_sinks: BTreeSet<u64>,
 ) -> Result<Vec<String>, SqlError> {
     let started = Instant::now();
     let check_time = move || {
@@ -74,7 +85,12 @@ async fn definitions(
             .ok_or_else(timed_out)
     };
     let work = move || match script {
-        Some(script) => skewproof_sql::statements_for(&catalog, &script, check_time),
+        Some(script) => skewproof_sql::statements_for(
+            &catalog,
+            &script,
+            |id| own_sinks.contains(&id),
+            check_time,
+        ),
         None => skewproof_sql::definitions(&catalog),
     };
     (tokio::task::spawn_blocking(work).await).map_err(SqlError::internal)?

@@ -58,7 +58,7 @@ impl Queries {
             &self.client,
             sql,
             user,
-            self.table(sql, most_rows, reads_records),
+            self.table(sql, most_rows, user, reads_records),
         );
         let table = tokio::time::timeout(TIME_LIMIT, table).await;
         let mut table = table.map_err(|_| timed_out())??;
@@ -70,6 +70,7 @@ impl Queries {
         &self,
         sql: &str,
         most_rows: usize,
+        user: &str,
         reads_records: bool,
     ) -> Result<ResultSet, SqlError> {
         match <[Command; 1]>::try_from(Command::parse(sql)?) {
@@ -86,7 +87,7 @@ impl Queries {
             }
             Ok([Command::Explain(subject)]) => Ok(text_table(
                 explain::COLUMN,
-                explain::lines(&self.client, &subject).await?,
+                explain::lines(&self.client, &subject, Some(user)).await?,
             )),
             _ => Err(SqlError::new(
                 "25006",

@@ -157,6 +157,12 @@ impl Session {
         Ok(())
     }
 
+    async fn explain(&self, subject: &skewproof_sql::Explained) -> Result<Outcome, SqlError> {
+        let is_user = matches!(self.settings.oversight, Oversight::User(_));
+        let lines = explain::lines(&self.client, subject, is_user.then_some(&self.user)).await?;
+        Ok(text_rows(explain::COLUMN, lines))
+    }
+
     async fn run(&mut self, command: Command) -> Result<Outcome, SqlError> {
         let done = |tag: &str| Outcome::Done(tag.to_owned());
         Ok(match command {
@@ -180,8 +186,7 @@ impl Session {
             }
             Command::Explain(subject) => {
                 self.require_no_changes("EXPLAIN")?;
-                let lines = explain::lines(&self.client, &subject).await?;
-                text_rows(explain::COLUMN, lines)
+                self.explain(&subject).await?
             }
             Command::Define(sql) => Outcome::Done(self.define(sql).await?),
             Command::Index(query) => {

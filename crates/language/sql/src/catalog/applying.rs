@@ -61,13 +61,23 @@ struct Wanted {
 
 /// The statements that give `catalog` every definition in `script`, in an order in which they can be run.
 /// Each has been tried on a copy. It gives up once `check_time` fails.
+///
+/// It refuses to compare a sink whose id is not `is_own`, since the outcome would confirm a guess at its secrets.
 pub fn statements_for(
     catalog: &Catalog,
     script: &str,
+    is_own: impl Fn(u64) -> bool,
     check_time: impl Fn() -> Result<(), SqlError>,
 ) -> Result<Vec<String>, SqlError> {
     let mut wanted = Vec::new();
     add_wanted(script, &mut wanted)?;
+    for wanted in &wanted {
+        let (is_sink, name) = wanted.name()?;
+        if is_sink && catalog.sinks.get(name).is_some_and(|it| !is_own(it.id)) {
+            let why = format!("another user owns the sink \"{name}\"");
+            return Err(SqlError::new("42501", why));
+        }
+    }
     let mut waiting = sources_first(wanted)?;
     let (mut trial, mut statements) = (catalog.clone(), Vec::new());
     // A view can lose a column only after its readers have, so those that fail are tried again while any other succeeds.
