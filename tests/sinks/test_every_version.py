@@ -1,6 +1,7 @@
 """A sink delivers rows that came and went in versions which no reader could have seen."""
 
 import itertools
+import re
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -91,6 +92,11 @@ def test_no_version_is_missed_if_the_store_misreads_while_a_sink_catches_up(tmp_
     def logged(role: str, text: str) -> int:
         return sum(Path(node["output"]).read_text().count(text) for node in cluster.nodes(role))
 
+    def has_recovered() -> bool:
+        """Both workers have been lost, and the view and the sinks' table have been rebuilt since."""
+        parts = Path(cluster.node("coordinator-0")["output"]).read_text().split("evicted worker")
+        return len(parts) > 2 and len(set(re.findall(r"(\S+): migration ended .* lost cells\n", parts[-1]))) == 2
+
     with Cluster(tmp_path, *QUICK, workers=2) as cluster:
         cluster.sql("""CREATE STREAM s (k INT, level INT) WITH (retention = '1 second');
             CREATE MATERIALIZED VIEW alerts AS SELECT k FROM s GROUP BY k HAVING sum(level) > 0""")
@@ -102,10 +108,9 @@ def test_no_version_is_missed_if_the_store_misreads_while_a_sink_catches_up(tmp_
             with paused(cluster, "worker") as workers:
                 flashes.flash()
                 with paused(cluster, "gateway"):
-                    builds = logged("coordinator", "alerts: migration ended")
                     for name in workers:
                         cluster.kill(name)
-                    eventually(lambda: logged("coordinator", "alerts: migration ended") > builds)
+                    eventually(has_recovered)
                     misreading.enter_context(wrong_bits(cluster))
             eventually(lambda: logged("router", "sinks wait for") or any("gap" in it for it in webhook.changes()))
         flashes.await_in(webhook)
