@@ -1,4 +1,4 @@
-# This file has not been built or run, since the project's test machines have no Docker. See docs/installing.md.
+# This file has not been built or run, since the project's test machines have no Docker. See docs/operating/installing.md.
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .

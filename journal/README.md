@@ -1,7 +1,7 @@
 # The journal
 
 The journal records why Skewproof is as it is. Pages are not rewritten when the code moves on, so some use [older words](#older-words) and older file names.
-For how things stand now, read [the architecture](../docs/architecture.md).
+For how things stand now, read [the architecture](../docs/changing/architecture.md).
 
 | Kind | What a page says |
 |---|---|
@@ -581,7 +581,7 @@ These twelve explain most of the design. Read them in this order.
 
 ## Older words
 
-[The glossary](../docs/glossary.md) defines the words that are in use now.
+[The glossary](../docs/changing/glossary.md) defines the words that are in use now.
 
 | An older entry says | It is now called |
 |---|---|

@@ -58,7 +58,7 @@ So the rejects report a snapshot's row that follows an earlier state of its key,
 
 ## What cannot be fixed
 
-In each case two sources give the same bytes in the topic, and a table sees nothing else. Refusing them would refuse every source of that kind. [The manual](../docs/change-capture.md#what-a-topic-does-not-say) has the settings that make them differ.
+In each case two sources give the same bytes in the topic, and a table sees nothing else. Refusing them would refuse every source of that kind. [The manual](../docs/using/change-capture.md#what-a-topic-does-not-say) has the settings that make them differ.
 
 - **`TRUNCATE`.** By default Debezium writes nothing for it, so a source that is truncated equals one that is idle. So `CREATE TABLE` warns of it, and the rejects report the only trace that it can leave: an insertion of a key that has a row, and is later than that row, so that it is no repeat. A row in the rejects of every such table was not chosen, since empty rejects are what users check.
 - **NaN and the infinities** of a `NUMERIC` are null, as NULL is. The first such null is applied, and the rejects say what it may be.

@@ -3,7 +3,7 @@
 ## How it showed
 
 A view filtered by `repeat(t, k) LIKE '%' || repeat(t, k / 2) || 'b'`. One record with a large `k` held the router for what would have been hours, and no version came.
-A reader did the same to a worker by asking for such an aggregate until it was [kept](../docs/polling.md), while every `k` was still small.
+A reader did the same to a worker by asking for such an aggregate until it was [kept](../docs/using/polling.md), while every `k` was still small.
 
 ## The cause
 

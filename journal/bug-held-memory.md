@@ -17,7 +17,7 @@ Limits were for one request or one connection. Where there was a pool, a client 
 
 ## The fix
 
-One mechanism, a [`FairPool`](../crates/engine/serve/src/gateway/fair_pool.rs), counts [four kinds of memory](../docs/limits.md#memory-that-users-share) by user. One user may hold all but a reserve.
+One mechanism, a [`FairPool`](../crates/engine/serve/src/gateway/fair_pool.rs), counts [four kinds of memory](../docs/using/limits.md#memory-that-users-share) by user. One user may hold all but a reserve.
 A user who asks for no more than the reserve gets it, if need be by evicting the largest holding of the user who has the most. A time limit on `COPY` would have ended honest slow loads,
 and a share that shrinks with each further user would still leave the last one nothing.
 

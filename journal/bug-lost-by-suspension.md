@@ -32,5 +32,5 @@ The third was mended again too. It had missed a source that was not yet logged a
 ## What remains
 
 A view that stays suspended for longer than its streams' shortest retention, or than an hour, cannot be resumed once the log is trimmed.
-Exactness needs every record since its checkpoint. To keep those without limit would let one forgotten view fill the log's disks, and would keep records past their retention, which [is promised](../docs/retention.md#retention) not to happen.
+Exactness needs every record since its checkpoint. To keep those without limit would let one forgotten view fill the log's disks, and would keep records past their retention, which [is promised](../docs/using/retention.md#retention) not to happen.
 Past the hour, a view with a longer retention could be built from its checkpoint and the archives. That was not tried: a replay can start only at the log's origin or after it.

@@ -20,5 +20,5 @@ A blob counted as lost if two of its objects were missing or wrong in two reads,
 
 ## The cost
 The marker is written again after each checkpoint. An earlier build's marker is still read. If an old snapshot is all that is left, recoveries that need trimmed input
-wait until an operator [accepts the loss](../docs/checkpoints.md#when-the-store-fails). A store that gives wrong answers for a blob in nine reads, and right ones for the marker, is still believed:
+wait until an operator [accepts the loss](../docs/operating/checkpoints.md#when-the-store-fails). A store that gives wrong answers for a blob in nine reads, and right ones for the marker, is still believed:
 it cannot be told from one that has lost the blob.

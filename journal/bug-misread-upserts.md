@@ -8,7 +8,7 @@
 | Fields `V` and `v`, for a column `v` | The first in the order of bytes won. | The exact name wins. Two inexact ones are rejected. |
 | A row of just `schema` and `payload`, for a table that has those columns | It was taken for Kafka Connect's envelope, and could delete its row. | It is an envelope if its `schema` is that of a struct. With a null `schema`, it is rejected if its `payload` is null or looks like a row. |
 
-The changes are in [`changes/mod.rs`](../crates/front/connectors/src/changes/mod.rs). A bare text key that is itself a JSON string is still read as JSON, which [the documents](../docs/change-capture.md) now say: the bytes are the same either way.
+The changes are in [`changes/mod.rs`](../crates/front/connectors/src/changes/mod.rs). A bare text key that is itself a JSON string is still read as JSON, which [the documents](../docs/using/change-capture.md) now say: the bytes are the same either way.
 
 **The test.** `test_a_message_that_could_be_read_in_two_ways` in [`test_misread_input.py`](../tests/ingest/test_misread_input.py).
 

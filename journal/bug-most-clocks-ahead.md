@@ -21,7 +21,7 @@ That protects them from any clock for ever, and holds no more than before, since
 
 Ranges follow the clocks, and are rebuilt if those go back. A view keeps its checkpoints from before a jump, and holds its input as a suspended view does, so other streams are still trimmed.
 Without such a checkpoint it tries the retained input. Failing that, it goes on from its newest checkpoint, and refuses reads for one length of its range. That is also how a cluster that 36e11a6 left a year ahead comes back.
-[The manual](../docs/clocks.md) has the rules.
+[The manual](../docs/operating/clocks.md) has the rules.
 
 **Why the pin gives way.** Nearly every jump is a real outage. If the pin could have input refused, as a suspended view's can, every long restart would end in an outage of its own.
 

@@ -18,7 +18,7 @@ The guard compared only where copies end. Kafka believes all that comes before.
 
 One rule, in `Proof.java`: until a node's copies are proved, its broker does not start and it tells nobody how far they go. Every byte is
 read, both ends of each segment are compared with the other nodes', and the copy's start must be a trim that another node knows of. A
-copy that fails is moved to `set-aside`. [docs/kafka.md](../docs/guard.md#a-returning-copy-is-proved-first) has the details.
+copy that fails is moved to `set-aside`. [docs/operating/kafka.md](../docs/changing/guard.md#a-returning-copy-is-proved-first) has the details.
 
 The hard part is the opposite mistake. A copy that starts later than both others may be the only whole one: it was trimmed, one of the
 others is behind, and the third is the bad disk. So a start that nobody confirms condemns a copy only if its own list of epochs starts

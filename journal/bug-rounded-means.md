@@ -18,4 +18,4 @@ So the keys break such ties again. [`test_tied_means.py`](../tests/sql/test_tied
 in base 10,000, and that guess is wrong only if they are equal and the quotient lies from 1 to 2 times a power of 10,000. Anywhere else the scale follows from the quotient alone, and rounding keeps means in order.
 The same file has a test with a mean of five and a third.
 
-**What remains.** Ties on a rounded mean in that stretch, such as four thirds, are all fetched. There 16,000 / 12,000 really does get more digits than 4 / 3, and ranks first. [The manual](../docs/polling.md#reads-that-are-not-kept) states this limit.
+**What remains.** Ties on a rounded mean in that stretch, such as four thirds, are all fetched. There 16,000 / 12,000 really does get more digits than 4 / 3, and ranks first. [The manual](../docs/using/polling.md#reads-that-are-not-kept) states this limit.

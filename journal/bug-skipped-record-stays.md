@@ -25,7 +25,7 @@ A full join's second copy of its left side computed no outputs, so a failing rec
 
 These plans differ from those that fed8c1fc stored. So [refinements](../crates/language/sql/src/refinements.rs) now have an order, and a replacement that cannot inherit is tried as each earlier release would have compiled it.
 
-An expression under a condition on both rows, or over the result of a window or an outer join, belongs to no single record. Only that pair or row is left out, as [the manual](../docs/errors.md) says.
+An expression under a condition on both rows, or over the result of a window or an outer join, belongs to no single record. Only that pair or row is left out, as [the manual](../docs/using/errors.md) says.
 
 A tester (a model) then compared 349 such views with PostgreSQL, and found three kinds that the first version missed: an expression that a subquery's select list hid from a window with no order,
 one in a branch of a `UNION ALL` on the left of a full join, and the first item of an `IN` list. Later items are computed only if the earlier ones do not match, so they belong to the pair.

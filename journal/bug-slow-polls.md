@@ -18,7 +18,7 @@ The benchmark was not run again at its full size, so other causes may remain the
 
 ## Polls
 
-**The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
+**The cause.** A poll that is not kept scans its view, and the cluster keeps only [eight aggregates](../docs/using/polling.md#budgets). A hundred different aggregates that each scan 300,000 rows
 ask more of one worker in a second than it can do, so they wait for one another. No order of serving them cures that. Those that differ only in a constant that an expression equals, as the test's do, now share one hidden view.
 But each was run plainly until that was built, and a hundred scans at once starved the build.
 

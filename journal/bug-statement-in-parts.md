@@ -1,6 +1,6 @@
 # A large statement was seen in parts
 
-**How it showed.** [Tables](../docs/tables.md#writing-in-sql) said that a statement's records enter one version, up to about 200 MB. During
+**How it showed.** [Tables](../docs/using/tables.md#writing-in-sql) said that a statement's records enter one version, up to about 200 MB. During
 an `INSERT` of 400,000 rows and 80 MB, another session counted 53,318, 159,954 and 266,590 rows. `UPDATE` and `COPY` were seen half done too.
 A table of four integers was cut after 157,287 rows.
 
@@ -17,7 +17,7 @@ Three `COPY`s of 195 MB, 3 s apart, suspended two of six self-joins, and with a 
 - A router defers the views of an entry that decodes to over 32 MiB. It keeps the entry packed, and routes and delivers it a few megabytes at a time. Replays and the archiver take it in the same parts.
 - A worker takes those parts only once the view has applied every earlier version, so later statements wait on the router. It does not count them as a backlog.
 - Routers report the version of such a statement. Until a view is well past it, the coordinator does not suspend it for a second backlog, and gives it ten times as long to catch up.
-  That covers what can still be detached: views beyond the [new bounds](../docs/isolation.md#large-statements), views whose router dies, and views that read a table's changes, which come whole.
+  That covers what can still be detached: views beyond the [new bounds](../docs/using/isolation.md#large-statements), views whose router dies, and views that read a table's changes, which come whole.
 - A cell finds all of a version's changes again for each page of them that a dependent asks for. Pages now grow with the changes, or 12 million rows would take three times as long.
 - A view whose changes from other views would make a frame that no worker accepts is built again.
 

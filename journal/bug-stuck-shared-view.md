@@ -5,7 +5,7 @@
 **How it shows.** Eight views differ in one constant, and so are read from one shared view. Records arrive that none of them selects, and that are very costly to join. A view's own three records
 then showed only after about 11 s, or after 61 s in a cluster that has no other view.
 
-**The cause.** The shared view leaves out the constant's filter, so it joins every record. The views are built by themselves only once it has been suspended: see [the rules](../docs/isolation.md#what-is-not-kept-apart).
+**The cause.** The shared view leaves out the constant's filter, so it joins every record. The views are built by themselves only once it has been suspended: see [the rules](../docs/using/isolation.md#what-is-not-kept-apart).
 
 **The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/stuck_sharing.rs) once a worker has spent longer on one version of it than building all its views should take, and at least 0.75 s.
 Waiting for a paused worker, for a busy host or for other views does not count. In single runs on a busy machine, a view's records showed after:

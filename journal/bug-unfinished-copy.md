@@ -28,6 +28,6 @@ A node believes no marker from after the newest version that it knows. A leader 
 
 A bucket's marker was first written without a stamp, to learn the bucket's time. A crash just then left one that a restore kept true, and checkpoints were given up. It is now stamped by the node's clock, and written again only if that proves wrong.
 
-**The cost.** A bucket's marker takes one more request after each checkpoint. An older build takes a stamped marker for a copy. If a restored store has damage beyond repair, or only the log is set back, the operator may have to [accept the loss](../docs/checkpoints.md#when-the-store-fails).
+**The cost.** A bucket's marker takes one more request after each checkpoint. An older build takes a stamped marker for a copy. If a restored store has damage beyond repair, or only the log is set back, the operator may have to [accept the loss](../docs/operating/checkpoints.md#when-the-store-fails).
 
 **The limits.** A marker from an older build has no stamp until its next checkpoint. A bucket's stamp is true for 20 s, which a write may take. And objects that are deleted beside a marker that stays, and is no later than the log, cannot be told from lost ones.

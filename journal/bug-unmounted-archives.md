@@ -14,6 +14,6 @@ So an archiving is now logged only once the janitor has found all that it added,
 
 **The tests.** The second and third in [`test_moved_store.py`](../tests/storage/test_moved_store.py).
 
-**The cost.** Each archiving waits for one more listing of the store, and there is a new kind of decision in the control log. If the store of such a cluster really has been emptied, the log is not trimmed until the operator [creates the marker](../docs/checkpoints.md#when-the-store-fails).
+**The cost.** Each archiving waits for one more listing of the store, and there is a new kind of decision in the control log. If the store of such a cluster really has been emptied, the log is not trimmed until the operator [creates the marker](../docs/operating/checkpoints.md#when-the-store-fails).
 
-The same tester found that no page said how to take a backup, and that copying a running cluster's log and store one after the other gives none. [That is now described](../docs/backups.md#copying-the-files-instead).
+The same tester found that no page said how to take a backup, and that copying a running cluster's log and store one after the other gives none. [That is now described](../docs/operating/backups.md#copying-the-files-instead).

@@ -1,6 +1,6 @@
 # Checking every mechanism at once
 
-A reviewer who had written none of the engine read its newest code, and then checked recorded histories against [the list of promises](../docs/promises.md). The reviewer was a model.
+A reviewer who had written none of the engine read its newest code, and then checked recorded histories against [the list of promises](../docs/changing/promises.md). The reviewer was a model.
 
 **On the last engine, 32 minutes of histories had no lost record, no wrong answer and no version that went backward.** Two aims were missed, on a host that was short of cores.
 The clusters accepted only 63,000 to 92,000 records a second, where 100,000 were wanted. And no calm period was fresh.

@@ -1,6 +1,6 @@
 # Checking the list of promises a third time
 
-Someone who had written none of the engine repeated [the check](checking-the-list-again.md) of [the promises](../docs/promises.md) on the build of 8d8b42f, with new seeds.
+Someone who had written none of the engine repeated [the check](checking-the-list-again.md) of [the promises](../docs/changing/promises.md) on the build of 8d8b42f, with new seeds.
 **Random faults gave no wrong answer and no untrue reply, lost no record, and never made a version go backward.** A starved host made views stale, and had some suspended.
 Reading the code, and writing statements against it, found the bugs below.
 
@@ -67,7 +67,7 @@ The two producers, and races between updates on two gateways, were only read.
 
 These were seen too, and have no test:
 
-- After `TRUNCATE` of a table with a version column, inserting the same rows succeeds and leaves it empty. That follows from [which record wins](../docs/tables.md#which-record-wins).
+- After `TRUNCATE` of a table with a version column, inserting the same rows succeeds and leaves it empty. That follows from [which record wins](../docs/using/tables.md#which-record-wins).
 - `COPY TO` accepts delimiters that PostgreSQL refuses, such as a letter, and its output then cannot be read back.
 - `SET search_path` to another schema changes nothing.
 

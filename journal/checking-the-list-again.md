@@ -1,6 +1,6 @@
 # Checking the list of promises again
 
-Someone who had written none of the engine repeated [the check](checking-the-list.md) of [the promises](../docs/promises.md) on the build of d81a088, with new seeds.
+Someone who had written none of the engine repeated [the check](checking-the-list.md) of [the promises](../docs/changing/promises.md) on the build of d81a088, with new seeds.
 **Random faults again gave no wrong answer, lost no record and never made a version go backward.** Three runs were too stale, on a starved host.
 Reading the code, and writing statements against it, found the bugs below.
 

@@ -1,6 +1,6 @@
 # Checking the list of promises
 
-Someone who had written none of the engine listed [what the documents promise](../docs/promises.md), and checked the build of 359581d against that list.
+Someone who had written none of the engine listed [what the documents promise](../docs/changing/promises.md), and checked the build of 359581d against that list.
 **Random faults gave no wrong answer, lost no record and never made a version go backward.** Forcing sequences that the documents allow found nine new bugs,
 and four of them lose data. Of the 134 promises, 62 held, 42 were broken, 26 passed only the project's own tests, and 4 were not checked.
 The list has the present verdicts, which include the bugs that were known already.

@@ -5,7 +5,7 @@ a sample. It found no wrong answer, lost record or backward read, but it did fin
 longest run, 14 machines went through 105 faults in 1,847 s with no violation, and 503,622 answers were checked exactly.
 
 The history checker was written from the documents, by someone who had not written the engine.
-[guarantees.md](../docs/guarantees.md) says what it checks. This is how it was built and what it found.
+[guarantees.md](../docs/using/guarantees.md) says what it checks. This is how it was built and what it found.
 
 ## Choices
 

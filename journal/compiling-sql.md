@@ -25,7 +25,7 @@ Then 10,000 random typed expressions, up to three deep, from a throwaway generat
 never by two different values. 26 cast NaN to a decimal, which ours cannot hold. In 11 PostgreSQL
 failed on a constant in a branch that no row took. In 3 it folded a NULL away and so skipped a failure,
 and in 2 both failed but with different errors. We kept these. The generator avoided the places where
-our decimals have a fixed scale, which `docs/sql.md` lists.
+our decimals have a fixed scale, which `docs/using/sql.md` lists.
 
 ## What a record carries
 

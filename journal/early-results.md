@@ -17,7 +17,7 @@ that a VM wanted. Clocks agree to some tens of milliseconds, by the provider's w
 | A | 6 of 4 cores | 4 of 2 cores | 4 of 4 or 8 cores | 2 of 2 cores | 3 VMs |
 | B, mostly on quieter VMs | 12 of 4 cores | 4 of 4 cores; 6 for 1,000 workers | 4 of 8 cores | 2 of 4 cores | 3 VMs |
 
-Nodes were started as in [running.md](../docs/running.md#on-several-hosts), with one input partition for each router. Workers ran b71da1b throughout; later commits do not change what they do.
+Nodes were started as in [running.md](../docs/operating/running.md#on-several-hosts), with one input partition for each router. Workers ran b71da1b throughout; later commits do not change what they do.
 One load machine ran this, and the others `generate` with the same flags. **Each row is one run, and every finished run is shown.** Each had three moves of
 the hot job, and was exact on samples of keys at three or more versions and at the end. Times are in ms.
 

@@ -99,7 +99,7 @@ The changes went in together, but each acts on its own row, except that two of t
 
 **A gateway.** Producers sent new batches elsewhere after a second, but those already sent waited 15 s. Now a producer asks a silent gateway for `/healthz` on a new connection, and takes its batches back if
 that gets no answer within a second (ab5b9c64). We rejected a shorter timeout on paper: while the log is slow, every batch would go from one gateway to the next for ever. Requests that count duplicates still wait 15 s, since a repeat would spoil the count.
-The Python client still waits 70 s. Subscribers had [TCP keepalives](../docs/subscriptions.md#when-a-subscription-ends) in their URL in every run.
+The Python client still waits 70 s. Subscribers had [TCP keepalives](../docs/using/subscriptions.md#when-a-subscription-ends) in their URL in every run.
 
 **A router.** Its successor reads its partitions again from the last checkpoint, and all versions wait. With two machines for four routers, one link carried up to 20 s of half the feed. We gave each router a machine, with the same eight cores in all.
 A returning router took its share back at once, when the checkpoint was oldest, because the loss had cancelled an attempt. Under a heavy feed it now waits until one has just ended (d338aa66). Logging the duplicate filter

@@ -31,7 +31,7 @@ These are single runs of 25 to 28 s on an otherwise idle 32-core virtual machine
 
 With 18,000 more subscribers on eight gateway threads, their p99 was 1.6 to 1.9 s for `peaks` and 3.4 to 3.6 s for `task_peaks`, in one run each. That **misses the target of 500 ms**.
 
-400 dashboards that [poll](../docs/polling.md) `peaks`, with a range of a minute, had a p99 wait of 11 s in one run of 90 s. They also raised the subscribers' p99 from 0.5 to 2.9 s. That **misses the target of 200 ms**.
+400 dashboards that [poll](../docs/using/polling.md) `peaks`, with a range of a minute, had a p99 wait of 11 s in one run of 90 s. They also raised the subscribers' p99 from 0.5 to 2.9 s. That **misses the target of 200 ms**.
 
 Those two runs are from before [the work on many readers](ten-thousand-dashboards.md#measurements), which has later figures. Ten thousand dashboards that poll still wait for many seconds.
 
@@ -103,12 +103,12 @@ were 200 workers, 2 million events a second and 400 dashboards.
 | Throughput under skew, with 64 workers limited to 2% of a core each | `peaks` took in 101% of what it did on a uniform feed. `task_peaks` took in 74%, which **misses the target of 85%**. |
 | A plain hash partitioning, under the same limit, on an earlier build and a loaded host | Both views took in 4% of what they did on a uniform feed. Hashing on the machine instead gave 64% for `peaks` and 3% for `task_peaks`. |
 | Balance on the `roaming` feed | The busiest worker of `task_peaks` got 2.21 times the mean, so it was **not balanced**. |
-| The cost of [security](../docs/security.md) | An event took 10 to 19% more CPU in three pairs of runs, which **misses the target of 5%**. |
+| The cost of [security](../docs/operating/security.md) | An event took 10 to 19% more CPU in three pairs of runs, which **misses the target of 5%**. |
 
 ## Nexmark and TPC-H
 
 Events for each second of the whole cluster's CPU time, with three workers on four cores, 5 million events, and a subscriber to all rows. Flink 2.3 kept no log and delivered no rows.
-[The journal](nexmark-and-tpch.md) has each query and the method, and [`benchmarks/suites.py`](../docs/benchmark.md#nexmark-and-tpc-h) runs both suites.
+[The journal](nexmark-and-tpch.md) has each query and the method, and [`benchmarks/suites.py`](../docs/changing/benchmark.md#nexmark-and-tpc-h) runs both suites.
 
 | | three runs | target |
 |---|---|---|

@@ -20,7 +20,7 @@ declared in different files, and nothing checked that order.
 
 Only the second was built (084b9bf, "Split the cluster into crates, group all crates by layer, and number stored formats apart from
 messages"). The folders `language`, `engine`, `storage`, `cluster`, `front` and `testing` make the top of the tree show the design.
-[The architecture](../docs/architecture.md#the-crates) has the map. The layers are not perfect: `front/security` is used by the log and by the
+[The architecture](../docs/changing/architecture.md#the-crates) has the map. The layers are not perfect: `front/security` is used by the log and by the
 transport below it, and `engine/hash` by `query`.
 
 Ranking, score bounds and the pass over a cell's changes moved from `join` to `serve` (1564d0d, "Give top-N one home in serve, and use the
@@ -51,7 +51,7 @@ and moved the tests' shuffling of plans out of the coordinator.
 
 ## Words
 
-Private words gave way to the field's (ef04b26, "Use the field's words in the cluster's code", and 1564d0d). [The glossary](../docs/glossary.md) defines
+Private words gave way to the field's (ef04b26, "Use the field's words in the cluster's code", and 1564d0d). [The glossary](../docs/changing/glossary.md) defines
 those that remain ours, and [the journal's index](README.md#older-words) maps the old ones to the new.
 
 ## What it cost
@@ -88,7 +88,7 @@ recovery through the code (at bf42eff). **63 things stopped or misled that reade
 
 The 13 that remain are words with two senses, such as *node*, *entry*, *source*, *span*, *seal*, *split* and *load*. Most arose because the engine and the
 cluster chose their words apart. Renaming them crosses crates that were still being changed, so the glossary
-[lists both senses](../docs/glossary.md#words-with-more-than-one-sense) instead. `Endpoint::seal`, `Split` and the `Load` message misled the most, and should be
+[lists both senses](../docs/changing/glossary.md#words-with-more-than-one-sense) instead. `Endpoint::seal`, `Split` and the `Load` message misled the most, and should be
 renamed first. The same reader made the repairs.
 
 ## A second reader
@@ -98,7 +98,7 @@ reader, and all four are mended. Of 14 lesser blemishes, 6 are mended, and the o
 these two kinds, so the counts cannot be compared directly.
 
 - **The one stop** was the join tree, of which there was no example. The reader had to run the tree's builder by hand to learn what happens to a record.
-  The architecture now [follows a row through the README's view](../docs/engine.md#the-join-inside-a-cell). That example was worked out from the code, and no test checks it.
+  The architecture now [follows a row through the README's view](../docs/changing/engine.md#the-join-inside-a-cell). That example was worked out from the code, and no test checks it.
 - **Three things misled.** "The view's keys" seemed to mean only its `GROUP BY` keys. The architecture linked the inserting of history to the code that
   paces its sending. And a comment said that a row's preferred sender is the old cell on the same worker, whereas for a hot key it is the one at the same index.
 

@@ -54,7 +54,7 @@ Patterns are charged for their worst case before they run, since the matchers ca
 matches that would have been quick, but only from about a megabyte of text against 500 characters of pattern. Constants are
 folded in many places that have no binder at hand, so their count is the thread's, and starts again with each statement.
 
-The rest are plain limits, which [the SQL page](../docs/differences.md) lists. A finished result now
+The rest are plain limits, which [the SQL page](../docs/using/differences.md) lists. A finished result now
 also stays in the gateway's count until its client has taken it. Before, each client that stopped reading could hold 1 GiB.
 
 ## What held
@@ -84,7 +84,7 @@ also stays in the gateway's count until its client has taken it. Before, each cl
 - A view's own expressions are not limited, so `LIKE` between two columns let a producer make a worker slow. It [can now be paused](bug-endless-call.md).
 - Binding cannot be cancelled. The slowest that we found, logarithms of 2,000 digits, now ends after 6 s.
 - After the attack, 36 comparisons of the hand-written statements still differed, none in a value. Five now get PostgreSQL's
-  syntax error and 16 are refused by name. [The SQL page](../docs/differences.md) lists the other 15:
+  syntax error and 16 are refused by name. [The SQL page](../docs/using/differences.md) lists the other 15:
   six that only we answer, five that differ in a column's name or type, two divisions that fail too soon, and joins nested
   without parentheses, in a read and in a view. The parser has a switch for such joins, but from its source it would also
   regroup `a NATURAL JOIN b JOIN c`, so we left it off.

@@ -5,7 +5,7 @@ authority, and whatever has not been classified is refused. These choices were m
 on 200 workers, security cost 11 and 14% more CPU for each event, which misses the target of 5%.
 
 The aim was to close every port, with two commands for the operator and no work added when it is off.
-[docs/security.md](../docs/security.md) says how to use it. Only the cost below was measured; the
+[docs/operating/security.md](../docs/operating/security.md) says how to use it. Only the cost below was measured; the
 other choices were argued, and their alternatives were not built.
 
 ## Choices

@@ -5,7 +5,7 @@ answer. 10,000 seeds of faults took 378 s on 8 threads, and checked 4,983,773 re
 recovery were exact from the first run. The bugs that it found were in logs that lose data, in nodes that half fail, and in
 trusting decoded bytes.
 
-[How to run it](../docs/simulator.md). Wall times are from a shared 32-core Xeon at a load average of
+[How to run it](../docs/changing/simulator.md). Wall times are from a shared 32-core Xeon at a load average of
 100 to 170, in the dev profile. All other times are virtual. A seed takes another course after any
 change to the nodes, so those below describe the code just before their fix.
 

@@ -55,4 +55,4 @@ Nothing in a log shows that it was once longer, so somebody has to wait. The que
   shortened log, which the brokers' guard should prevent in the first place. It is a setting.
 
 In the simulator the witness now starts up to 25 s late. Without the wait, 8 of 50 seeds fail. With it, all 300 that we
-ran pass, 105 of them with a late witness. [What remains](../docs/guarantees.md#the-limits) is listed with the other limits.
+ran pass, 105 of them with a late witness. [What remains](../docs/using/guarantees.md#the-limits) is listed with the other limits.

@@ -1,12 +1,12 @@
 # Holding the fault scenarios to the promised times
 
 CI shares its machine, so its scenarios allow a calm p99 of 60 s, and wait 180 s for any one gateway to go on. That hid
-[a stall of 38 s](bug-silent-controller.md). [The strict run](../docs/testing.md#the-strict-run) plays the same scenarios one at a time, and asks for 2 s and 10 s.
+[a stall of 38 s](bug-silent-controller.md). [The strict run](../docs/changing/testing.md#the-strict-run) plays the same scenarios one at a time, and asks for 2 s and 10 s.
 
 **A standstill is worked out from the history**, for every tenth of a second of the run. Timing one wait after each fault would miss a stall that comes when
 a node is readmitted, or when the fault heals. The wait includes the clients' own pace, so a healthy cluster shows about 0.8 s. A producer that tries a paused gateway adds its timeout of 3 s.
 
-**Kafka's own start is left out** after two or more brokers were killed, because [none serves until all three have answered](../docs/kafka.md#when-something-breaks).
+**Kafka's own start is left out** after two or more brokers were killed, because [none serves until all three have answered](../docs/operating/kafka.md#when-something-breaks).
 It is printed in each report, and took 11 to 23 s on a busy machine.
 
 **So is the overload** in `overload`, since any request may then be refused. Counted in, it gave 27 s, on a core that the workers shared with other programs.

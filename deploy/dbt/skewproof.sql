@@ -1,5 +1,5 @@
 {# Copy this file to your dbt project's macros folder. `dbt run` then deploys an edited model with no gap,
-   keeps whatever reads it, and leaves an unchanged one alone. docs/tools.md has more. #}
+   keeps whatever reads it, and leaves an unchanged one alone. docs/using/tools.md has more. #}
 
 {% macro skewproof_deploy(kind) %}
   {% set relation = this.incorporate(type=kind) %}

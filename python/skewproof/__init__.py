@@ -1,4 +1,4 @@
-"""A client for Skewproof: it sends records exactly once, and follows queries. See docs/python.md."""
+"""A client for Skewproof: it sends records exactly once, and follows queries. See docs/using/python.md."""
 
 from skewproof.client import Client
 from skewproof.gateways import Error, Rejected, Unavailable

@@ -1,4 +1,4 @@
-"""Grafana's statements, postgres_fdw and PgBouncer, set up as docs/tools.md says."""
+"""Grafana's statements, postgres_fdw and PgBouncer, set up as docs/using/tools.md says."""
 
 import datetime
 import json
@@ -16,7 +16,7 @@ from psycopg import errors
 from support.harness import PATIENCE, ROOT, eventually, patiently
 from support.postgres import Postgres
 
-JOB_MINUTES, FOREIGN_SERVER = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/tools.md").read_text(), re.S)[:2]
+JOB_MINUTES, FOREIGN_SERVER = re.findall(r"```sql\n(.*?)```", (ROOT / "docs/using/tools.md").read_text(), re.S)[:2]
 CORVANE = (ROOT / "crates/testing/feed/sql/corvane.sql").read_text()
 DASHBOARD = json.loads((ROOT / "deploy/grafana/on-call.json").read_text())
 NOW = datetime.datetime.now(datetime.UTC)

@@ -1,4 +1,4 @@
-"""One broker returns with a bad disk, and must not erase the two good copies. See docs/kafka.md.
+"""One broker returns with a bad disk, and must not erase the two good copies. See docs/operating/kafka.md.
 
 To save restarts, each sequence is run once, with a topic for each kind of harm.
 """

@@ -1,4 +1,4 @@
-"""Which copy leads after an outage, when the copies have parted. See docs/kafka.md."""
+"""Which copy leads after an outage, when the copies have parted. See docs/operating/kafka.md."""
 
 import shutil
 import struct

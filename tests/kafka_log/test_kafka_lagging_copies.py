@@ -1,4 +1,4 @@
-"""A copy that is behind must not lead, and must not keep the others from leading. See docs/kafka.md."""
+"""A copy that is behind must not lead, and must not keep the others from leading. See docs/operating/kafka.md."""
 
 import contextlib
 import shutil

@@ -35,3 +35,11 @@ def test_relative_links_resolve():
     links = [(page, link) for page in pages() for link in re.findall(r"\]\(([^)\s]+)\)", prose(page)) if ":" not in link]
     assert links
     assert [f"{page.relative_to(ROOT)}: {link}" for page, link in links if not resolves(page, link)] == []
+
+
+def test_pages_that_the_code_names_exist():
+    folders = ("crates", "deploy", "examples", "python", "scripts", "tests")
+    files = [file for folder in folders for file in (ROOT / folder).rglob("*") if file.is_file() and file.suffix != ".pyc"]
+    named = {page.decode() for file in files for page in re.findall(rb"\bdocs/[a-z/-]+\.md", file.read_bytes())}
+    assert named
+    assert sorted(page for page in named if not (ROOT / page).exists()) == []

@@ -16,7 +16,7 @@ import pytest
 from support.harness import BINARY, PATIENCE, ROOT, Cluster, reserve_port
 
 README = (ROOT / "README.md").read_text()
-TUTORIAL = (ROOT / "docs/tutorial.md").read_text()
+TUTORIAL = (ROOT / "docs/using/tutorial.md").read_text()
 INDENTED = re.compile(r"^    (\S.*)", re.M)
 FENCED = re.compile(r"^```(\w*)\n(.*?)^```$", re.M | re.S)
 BLOCKS = FENCED.findall(README)
@@ -152,7 +152,7 @@ def test_the_tutorial(shell):
 
 
 def test_the_way_from_node_exporter_to_a_page(shell):
-    page = (ROOT / "docs/first-page.md").read_text()
+    page = (ROOT / "docs/using/first-page.md").read_text()
     for port in set(re.findall(r"127\.0\.0\.1:\d+", page)):
         page = page.replace(port, f"127.0.0.1:{reserve_port()}")
     (up,) = INDENTED.findall(FENCED.sub("", page))

@@ -3,7 +3,7 @@
 What is drawn comes from `skewproof.functions`, which lists the tables that the binder itself uses. The
 functions of the catalog, the session and the clock are not in that list, and are not compared.
 
-Two differences that docs/sql.md states are allowed for. A sum of doubles is
+Two differences that docs/using/sql.md states are allowed for. A sum of doubles is
 exact, so only doubles that add exactly are summed. Of equal values that print differently, an
 aggregate may show any one.
 

@@ -1,6 +1,6 @@
-"""The cases in which a second check of docs/promises.md found promises broken, as that check wrote them.
+"""The cases in which a second check of docs/changing/promises.md found promises broken, as that check wrote them.
 
-Every expected answer is PostgreSQL 15's. Refusing a statement by name passes too, since docs/sql.md allows that.
+Every expected answer is PostgreSQL 15's. Refusing a statement by name passes too, since docs/using/sql.md allows that.
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""A client of `POST /v1/channel`, written from docs/http.md alone."""
+"""A client of `POST /v1/channel`, written from docs/using/http.md alone."""
 
 import http.client
 import json

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a Kafka node, holding back its controller and then its broker until neither can erase acknowledged
- * entries. It takes the place of {@code kafka.Kafka}, with the same arguments. See docs/kafka.md.
+ * entries. It takes the place of {@code kafka.Kafka}, with the same arguments. See docs/operating/kafka.md.
  *
  * <p>It needs two more settings, {@code skewproof.guards} and {@code skewproof.brokers}, each a list of
  * {@code id@host:port} for every node. On its port it answers the other guards and the operator:

@@ -43,7 +43,7 @@ def only_columns(answer, *columns):
 
 
 def is_refusal(failure):
-    """Whether the error names something that we lack, which includes the limits in docs/sql.md."""
+    """Whether the error names something that we lack, which includes the limits in docs/using/sql.md."""
     return failure.code == "0A000" or "supported" in failure.message
 
 

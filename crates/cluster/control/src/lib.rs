@@ -8,7 +8,7 @@
 //!
 //! Start with `entry.rs`, which lists what can be logged, and then read `state.rs`, which applies
 //! it. `layout.rs` says which worker holds which cell, and `builds.rs` explains how cells are
-//! replaced. `docs/glossary.md` defines the terms.
+//! replaced. `docs/changing/glossary.md` defines the terms.
 //!
 //! Three rules keep answers exact whatever fails:
 //!

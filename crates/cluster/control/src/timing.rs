@@ -2,7 +2,7 @@
 //! other. A few that concern only one module, such as the spacing of input entries, are beside it.
 //!
 //! No answer depends on these. They decide only how soon a fault is noticed, how soon work is tried
-//! again, and how much is batched. A few also say when clocks are believed, and `docs/guarantees.md`
+//! again, and how much is batched. A few also say when clocks are believed, and `docs/using/guarantees.md`
 //! states what those assume. What an operator can set is in the coordinator's
 //! `Policy`. Values that must keep their order are checked when this is compiled, at the end.
 

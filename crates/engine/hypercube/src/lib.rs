@@ -12,7 +12,7 @@
 //!
 //! Values are known only by their 64-bit fingerprints. Nothing here does I/O or reads a clock. A
 //! misleading sample can cost speed but never an answer, because every plan is correct. The `plan`
-//! module gives the argument, and `docs/glossary.md` defines the words.
+//! module gives the argument, and `docs/changing/glossary.md` defines the words.
 
 mod arbitrary;
 mod graph;

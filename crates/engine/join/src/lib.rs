@@ -12,7 +12,7 @@
 //! their order.
 //!
 //! The headers of `plan`, `delta`, `signed` and `storage::factor` argue why the tree, its incremental update
-//! and its versions are correct. `docs/glossary.md` defines the words.
+//! and its versions are correct. `docs/changing/glossary.md` defines the words.
 //!
 //! | module | holds |
 //! |---|---|

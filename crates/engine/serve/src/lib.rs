@@ -18,7 +18,7 @@
 //!    answer. `gateway::tracker` gives that argument, and `ranking::tally` extends it to sums.
 //!
 //! `protocol` argues why a lost or repeated message cannot make an answer wrong, and
-//! `docs/glossary.md` defines the words.
+//! `docs/changing/glossary.md` defines the words.
 //!
 //! | module | holds |
 //! |---|---|

@@ -3,7 +3,7 @@
 //!
 //! It keeps no durable state. It depends on `client` for the cluster, on `postgres` to run SQL, and
 //! on `security` for authentication. Start with [`serve`], and then read `ingest.rs`.
-//! `docs/http.md` describes the requests and their responses.
+//! `docs/using/http.md` describes the requests and their responses.
 
 mod body;
 mod connections;

@@ -1,4 +1,4 @@
-//! Who may connect, and what they may do. `docs/security.md` is the operator's side of it.
+//! Who may connect, and what they may do. `docs/operating/security.md` is the operator's side of it.
 //!
 //! A folder of [`Credentials`] secures a node. Nodes know each other by certificates from the
 //! cluster's own authority, and trust each other fully. Clients know a gateway by the same

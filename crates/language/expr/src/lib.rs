@@ -1,6 +1,6 @@
 //! Types, values and scalar expressions.
 //!
-//! Nothing here does I/O or reads a clock. Types, NULLs and SQLSTATEs follow PostgreSQL; `docs/sql.md`
+//! Nothing here does I/O or reads a clock. Types, NULLs and SQLSTATEs follow PostgreSQL; `docs/using/sql.md`
 //! lists the differences.
 
 mod array;

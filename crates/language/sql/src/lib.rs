@@ -1,7 +1,7 @@
 //! The SQL front end. It compiles a definition to a change of the [`Catalog`], a read to a plan, and
 //! a write to records.
 //!
-//! Nothing here does I/O or reads a clock. `docs/sql.md` lists the differences from PostgreSQL.
+//! Nothing here does I/O or reads a clock. `docs/using/sql.md` lists the differences from PostgreSQL.
 
 mod bind;
 mod catalog;

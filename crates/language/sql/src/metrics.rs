@@ -1,6 +1,6 @@
 //! Prometheus's metrics in SQL: a stream of samples, and `rate`, `increase` and `histogram_quantile` in FROM.
 //!
-//! Each is only a short way to write ordinary statements and subqueries. `docs/metrics.md` describes them.
+//! Each is only a short way to write ordinary statements and subqueries. `docs/using/metrics.md` describes them.
 
 use std::sync::Arc;
 

@@ -1,5 +1,5 @@
 //! One controller returns with files that are old, damaged or another cluster's, or a stranger
-//! meddles with the guards. See docs/kafka.md.
+//! meddles with the guards. See docs/operating/kafka.md.
 
 #![cfg(feature = "kafka")]
 #![allow(clippy::unwrap_used, reason = "the helpers are test code")]

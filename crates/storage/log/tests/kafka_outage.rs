@@ -1,6 +1,6 @@
 //! Each way that plain Kafka loses acknowledged entries, forced to happen, and then prevented.
 //!
-//! A test runs the same sequence on two clusters: one guarded, one not. See docs/kafka.md.
+//! A test runs the same sequence on two clusters: one guarded, one not. See docs/operating/kafka.md.
 
 #![cfg(feature = "kafka")]
 #![allow(clippy::unwrap_used, reason = "the helpers are test code")]

@@ -9,7 +9,7 @@
 //!
 //! For example, take `machines(m)`, `jobs(j)`, `tasks(m, j, t)` and `usage(m, j, t)`, grouped by
 //! `m` and `j`. One node joins `tasks` with `usage` and sums away `t`, which gives the root factor.
-//! `machines` and `jobs` are side factors. `docs/architecture.md` follows a row through this tree.
+//! `machines` and `jobs` are side factors. `docs/changing/architecture.md` follows a row through this tree.
 //!
 //! # Why the tree computes the view
 //!

@@ -1,4 +1,4 @@
-//! The web console and the metrics. `docs/monitoring.md` describes both.
+//! The web console and the metrics. `docs/operating/monitoring.md` describes both.
 //!
 //! [`page`] holds only files, which a browser must be able to fetch before it has a token. All that
 //! tells anything about the cluster is in [`api`], and none of it writes.

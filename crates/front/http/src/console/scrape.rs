@@ -1,4 +1,4 @@
-//! `GET /metrics/{view}`: a view's rows in Prometheus's text format. `docs/prometheus.md` describes it.
+//! `GET /metrics/{view}`: a view's rows in Prometheus's text format. `docs/using/prometheus.md` describes it.
 //!
 //! It is an ordinary read, so it waits for the newest version. It fails if that takes too long, or if no new
 //! versions come, since Prometheus would take old values for present ones.

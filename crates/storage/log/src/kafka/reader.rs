@@ -7,7 +7,7 @@
 //! entries.
 //!
 //! A batch whose offset is wrong by less than its size can look right from here, until the next one arrives. So
-//! the guard's broker refuses to serve such a batch (see docs/kafka.md), which gives an error too.
+//! the guard's broker refuses to serve such a batch (see docs/operating/kafka.md), which gives an error too.
 //! The same damage on the way from a broker is caught by [`Continuity`].
 //!
 //! In each case, every broker is asked for the entry. The reader takes one fetch from an intact

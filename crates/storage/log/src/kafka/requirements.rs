@@ -1,4 +1,4 @@
-//! What the promises need of the brokers and of the log's topics. See docs/kafka.md.
+//! What the promises need of the brokers and of the log's topics. See docs/operating/kafka.md.
 
 use crate::{Durability, MAX_ENTRY_BYTES};
 

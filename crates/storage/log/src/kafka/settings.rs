@@ -1,4 +1,4 @@
-//! The clients' settings: those that the promises need, and those that make failover quick. See docs/kafka.md.
+//! The clients' settings: those that the promises need, and those that make failover quick. See docs/operating/kafka.md.
 
 use rdkafka::ClientConfig;
 

@@ -1,4 +1,4 @@
-//! Takes metrics from Prometheus's remote write and from OTLP. `docs/metrics.md` describes both.
+//! Takes metrics from Prometheus's remote write and from OTLP. `docs/using/metrics.md` describes both.
 //!
 //! Their senders number nothing, so a retry is saved again. The stream's view then has one row for each name,
 //! labels and time. It keeps a window of time, and a sample that lies outside that is refused here.
