@@ -1,6 +1,6 @@
 # The figures of one commit
 
-This page has every run behind [the one-host figures](../docs/performance.md#on-one-host), whose page has the commands, and the trials that came before them.
+This page has every run behind [the one-host figures](earlier-figures-and-targets.md#on-one-host), whose page has the commands, and the trials that came before them.
 All ran on a quiet virtual machine with 32 AMD EPYC cores and 128 GiB.
 
 There were 36 minutes for the runs of fa769754. Three full-length runs of each case would have taken hours. So the cheapest cases of the main job ran three times, and the rest once, all shortened.
