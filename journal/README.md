@@ -221,6 +221,7 @@ These twelve explain most of the design. Read them in this order.
 
 ## Measurements
 
+- [Earlier figures, and their targets](earlier-figures-and-targets.md): what older builds reached, and what they missed.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
 - [Separate machines](separate-machines.md): the cluster across a real network.
 - [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
@@ -238,6 +239,7 @@ These twelve explain most of the design. Read them in this order.
 ### The promises, under faults
 
 - [Checking the promises](checking.md): what clients saw while real nodes failed under load.
+- [The evidence for each promise](evidence-for-each-promise.md): what a check must see.
 - [Checking again, with input trimmed](checking-trimmed-input.md): S3, power loss, a coordinator that grew, and a review of changed tests.
 - [Checking tables, chains and the new SQL](checking-tables-and-chains.md): faults with PostgreSQL as the reference, and attacks on promise 8.
 - [Checking the list of promises](checking-the-list.md): 134 promises against recorded histories, and the bugs where two features meet.
