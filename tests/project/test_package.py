@@ -13,6 +13,7 @@ def test_the_tarball_runs_and_the_wheel_gives_a_live_demo_without_rust(tmp_path)
     [wheel], [tarball] = tmp_path.glob("*.whl"), tmp_path.glob("*.tar.gz")
     subprocess.run(["tar", "-xf", tarball], cwd=tmp_path, check=True)
     assert subprocess.check_output([*tmp_path.glob("*/bin/skewproof"), "--version"]).startswith(b"skewproof")
+    assert b"recover" in subprocess.check_output([*tmp_path.glob("*/scripts/kafka"), "--help"])
 
     subprocess.run([sys.executable, "-m", "venv", tmp_path / "venv"], check=True)
     clean = {"cwd": tmp_path, "env": {"PATH": str(tmp_path / "venv/bin"), "TMPDIR": str(tmp_path)}}
