@@ -20,6 +20,9 @@ So sources now go first. The retries remain, for a view that loses a column toge
 
 At first a reader could have a guess at a sink's whole URL and headers confirmed, since the right guess needs no statement. Only its owner or an administrator may now name a sink in a script.
 
+`dbt run --empty`, which dbt offers as a dry run, wraps each source in `LIMIT 0`. A tester (a model) showed that the macros took that for an edit, and replaced the live view with an empty one.
+Once its input had been trimmed, no later run could bring the rows back. The macros now refuse to replace a model under `--empty` or `--sample`.
+
 ## What remains
 
 - dbt needs one file of macros. Without it, the gateway never sees the edited text.

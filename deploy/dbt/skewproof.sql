@@ -11,6 +11,10 @@
   {{ run_hooks(pre_hooks, inside_transaction=False) }}
   {{ run_hooks(pre_hooks, inside_transaction=True) }}
   {% set needed = run_query("EXPLAIN DEFINITIONS '" ~ definition | replace("'", "''") ~ "'") %}
+  {# These flags narrow a model's sources. The rows that a replacement drops cannot come back once their input is trimmed. #}
+  {% if needed.rows and load_cached_relation(this) and (invocation_args_dict.get('empty') or invocation_args_dict.get('sample')) %}
+    {{ exceptions.raise_compiler_error("--empty and --sample would replace the rows of " ~ this.identifier ~ ": use them on another cluster") }}
+  {% endif %}
   {% call statement('main') %}
     {{ needed.rows[0][0] if needed.rows else "SELECT 1" }}
   {% endcall %}

@@ -175,6 +175,9 @@ def test_dbt_deploys_an_edited_model_with_no_gap(tmp_path: Path, webhook: Webhoo
             edit("spending.sql", lambda it: it.replace("sum(amount)", "sum(2 * amount)") + "-- it's doubled")
             dbt("run")
         before = cluster.sql(IDENTITIES)
+        with pytest.raises(subprocess.CalledProcessError):
+            dbt("run", "--empty")
+        assert cluster.sql(IDENTITIES) == before
         edit("regions.sql", lambda it: it.replace("view')", """view', meta={'skewproof_options': "on_error = 'skip'"})"""))
         dbt("run", "--full-refresh")
         assert cluster.sql(IDENTITIES) == before and cluster.sql("SELECT * FROM regions") == [("east", 1)]
