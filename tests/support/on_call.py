@@ -175,7 +175,7 @@ class Collector(Program):
             "otlp": {"protocols": {"http": {"endpoint": self.address}}},
             "hostmetrics": {"collection_interval": "1s", "scrapers": {"cpu": {}, "memory": {}, "load": {}}},
         }
-        exporters = {f"otlphttp/{at}": {"endpoint": it} for at, it in enumerate(endpoints)}
+        exporters = {f"otlp_http/{at}": {"endpoint": it} for at, it in enumerate(endpoints)}
         pipelines = {"metrics": {"receivers": list(receivers), "exporters": list(exporters)}}
         service = {"telemetry": {"metrics": {"level": "none"}}, "pipelines": pipelines}
         self.configure({"receivers": receivers, "exporters": exporters, "service": service})
