@@ -1,5 +1,6 @@
 """What the console says of restarts, overdue answers and odd keys, and how it behaves on a phone."""
 
+import re
 import signal
 from pathlib import Path
 
@@ -58,8 +59,11 @@ def test_a_restart_is_named_and_an_overdue_answer_is_admitted(browser: Browser, 
         cluster.kill("gateway-0", signal.SIGSTOP)
         try:
             expect(page.locator("#result")).to_contain_text("No answer for")
+            # The stalled run seems to take an hour, which must not slow the later ones.
+            page.evaluate("() => { const real = performance.now.bind(performance); performance.now = () => real() + 3.6e6 }")
         finally:
             cluster.kill("gateway-0", signal.SIGCONT)
+        expect(page.locator("#result")).to_contain_text(re.compile(r"Following: 1 row in \d+ ms"))
         page.get_by_role("button", name="Stop").click()
         expect(page.locator("#result")).to_contain_text("Stopped: 1 row")
 

@@ -7,7 +7,7 @@ import { isSigningIn, now, pause, select } from "./api.js";
 import { cell } from "./names.js";
 import { byId, counted, duration, failure, isPointedAt, note, show, table } from "./show.js";
 
-/** Between two runs it waits this many seconds, or this many times as long as the last took. */
+/** Between two runs it waits this many seconds, or this many times as long as the quicker of the last two took, since one may have met a stall. */
 const [LEAST_PAUSE, PAUSE_PER_SECOND] = [1, 4];
 
 /** A run is overdue once it has taken this many seconds more than twice the last. */
@@ -56,8 +56,9 @@ form.onsubmit = async (event) => {
     const isWrong = !latest && answer.error?.status === 400;
     form.stop.hidden = event.submitter?.name !== "follow" || isWrong;
     if (form.stop.hidden) return showAnswer(answer);
+    const cost = answer.error ? 0 : Math.min(answer.took, latest?.took ?? Infinity);
     latest = answer;
-    do await pause(1000 * Math.max(LEAST_PAUSE, answer.error ? 0 : PAUSE_PER_SECOND * answer.took));
+    do await pause(1000 * Math.max(LEAST_PAUSE, PAUSE_PER_SECOND * cost));
     while ((document.hidden || isSigningIn()) && !signal.aborted);
   }
 };
