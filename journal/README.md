@@ -222,6 +222,7 @@ These twelve explain most of the design. Read them in this order.
 ## Measurements
 
 - [Earlier figures, and their targets](earlier-figures-and-targets.md): what older builds reached, and what they missed.
+- [The gain over hashing](gain-over-hashing.md): three kinds of plan on workers that are short of CPU time.
 - [The baseline](baseline.md): the whole cluster's figures on one host.
 - [Separate machines](separate-machines.md): the cluster across a real network.
 - [Early results](early-results.md): the full tables from earlier builds, with their commits and commands.
