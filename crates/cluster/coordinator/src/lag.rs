@@ -30,12 +30,25 @@ const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
 /// its rows are in one version, so even a quick view may take long over that.
 const LARGE_STATEMENT_PATIENCE: u32 = 10;
 
+/// A critical view that has lagged within this time is likely to be overloaded still.
+const OVERLOAD_MEMORY: Duration = Duration::from_secs(10);
+/// It then lags again as soon as it has this much work waiting, and catches up while it still has
+/// [`timing::CAUGHT_UP_WITHIN`] of it. Going by the wait alone would let in many times more, and then leave the
+/// workers idle. See journal/overload.md.
+const MOST_TIME_LEFT: Duration = Duration::from_secs(2);
+
 /// What the nodes have reported about one view.
 #[derive(Default)]
 struct Reported<'a> {
     version: Option<Version>,
     /// The longest that a version has been waiting, and on which worker.
     waited: (Duration, &'a str),
+    /// The longest that a worker should take over the versions that wait, and which worker.
+    time_left: (Duration, &'a str),
+    /// Whether some worker cannot tell that.
+    has_unknown_work: bool,
+    /// Whether it is a critical view of streams that has lately lagged.
+    is_overloaded: bool,
     state_bytes: u64,
     /// What counts against its `memory_limit` and its owner's quota.
     limited_bytes: u64,
@@ -61,6 +74,26 @@ struct Reported<'a> {
 }
 
 impl Reported<'_> {
+    /// The work that is left on its slowest worker, if it is overloaded and all its workers can tell.
+    fn work_left(&self) -> Option<(Duration, &str)> {
+        (self.is_overloaded && !self.has_unknown_work).then_some(self.time_left)
+    }
+
+    fn is_behind(&self) -> bool {
+        match self.work_left() {
+            Some((left, _)) => {
+                left > timing::with_grace(MOST_TIME_LEFT)
+                    && self.waited.0 > timing::LEFT_BEHIND_AFTER
+            }
+            None => self.waited.0 > timing::with_grace(timing::LAGGING_AFTER),
+        }
+    }
+
+    fn has_caught_up(&self) -> bool {
+        let left = self.work_left().unwrap_or(self.waited).0;
+        left < timing::CAUGHT_UP_WITHIN || self.waited.0 < timing::LEFT_BEHIND_AFTER
+    }
+
     /// Adds what one node holds, of which `own_bytes` are sure not to be counted twice.
     fn add_limited(&mut self, bytes: u64, own_bytes: u64, is_scarce: bool) {
         self.limited_bytes = self.limited_bytes.saturating_add(own_bytes);
@@ -120,6 +153,10 @@ fn gather<'a>(state: &ControlState, liveness: &'a Liveness) -> BTreeMap<ViewId, 
                 lower(&mut sum.awaited, version);
             }
             sum.waited = sum.waited.max((work.waited, name));
+            sum.time_left = sum
+                .time_left
+                .max((work.time_left.unwrap_or_default(), name));
+            sum.has_unknown_work |= work.time_left.is_none();
             let own_bytes = match (deployment.serving(), deployment.lifecycle.build()) {
                 // Under an earlier layout, these may be cells that have since been replaced.
                 _ if report.views_epoch < state.layout.epoch => 0,
@@ -203,6 +240,8 @@ pub struct LagMonitor {
     retries: Retries,
     /// When each of these views was last slow enough to hold up its readers.
     slow_at: BTreeMap<ViewId, Duration>,
+    /// When each of these critical views last lagged.
+    lagged_at: BTreeMap<ViewId, Duration>,
 }
 
 /// Whether versions are reaching the workers.
@@ -274,6 +313,7 @@ impl LagMonitor {
         self.stuck_sharing.review(state, liveness);
         self.in_grace.clear();
         (self.slow_at).retain(|_, at| liveness.now < *at + timing::LAGGING_AFTER);
+        self.note_overloads(state, liveness.now);
         self.catching_up.forget_dropped(&state.layout);
         self.slowed.forget_others(state);
         self.lost_rows.begin_review(state);
@@ -285,6 +325,7 @@ impl LagMonitor {
             reported.has_large_write = self.large_writes.covers(id, reported.version, liveness.now);
             reported.has_new_router = self.delivery.has_new_router(liveness.now);
             reported.has_had_to_wait = self.has_had_to_wait(state, view, &reported, liveness.now);
+            reported.is_overloaded = self.lagged_at.contains_key(&id);
             self.in_grace.extend(reported.has_large_write.then_some(id));
             if let Some(applied) = reported.version.filter(|_| view.serving().is_some()) {
                 let is_deferred = reported.deferred.or(reported.awaited).is_some();
@@ -396,6 +437,13 @@ impl LagMonitor {
             return true;
         }
         false
+    }
+
+    fn note_overloads(&mut self, state: &ControlState, now: Duration) {
+        let lagging = (state.lagging.keys()).filter_map(|id| state.layout.views.get(id));
+        let critical = lagging.filter(|it| it.options.is_critical() && !it.reads_views());
+        (self.lagged_at).extend(critical.map(|it| (it.view.id, now)));
+        (self.lagged_at).retain(|_, at| now < *at + OVERLOAD_MEMORY);
     }
 
     fn note_routers(&mut self, state: &ControlState) {
@@ -602,7 +650,7 @@ fn judge(
     has_lost_rows: bool,
     overdue_after: Option<Duration>,
 ) -> Option<LagChange> {
-    let (lag, (waited, worker)) = (state.lagging.get(&view.view.id), reported.waited);
+    let (lag, (_, worker)) = (state.lagging.get(&view.view.id), reported.waited);
     let was_detached = lag.is_some_and(|lag| lag.detached_at.is_some());
     let is_to_blame = was_detached && !reported.has_large_write && !reported.has_had_to_wait;
     let may_suspend = || state.layout.may_suspend(view);
@@ -657,15 +705,20 @@ fn judge(
             false => LagChange::Suspend(why),
         })
     } else if lag.is_none() {
-        (waited > timing::with_grace(timing::LAGGING_AFTER))
-            .then(|| LagChange::Behind(behind(timing::LAGGING_AFTER)))
+        let why = || match reported.work_left() {
+            Some((_, worker)) => {
+                let seconds = MOST_TIME_LEFT.as_secs_f64();
+                format!("it cannot keep up: more than {seconds} s of work is waiting on {worker}")
+            }
+            None => behind(timing::LAGGING_AFTER),
+        };
+        reported.is_behind().then(|| LagChange::Behind(why()))
     } else {
         // Below a suspended view, a grid stays interrupted however well it keeps up with the rest.
         let cannot_resync = state.layout.suspended_source(view).is_some();
         let is_rebuilt = (view.serving()).is_some_and(|it| cannot_resync || !it.is_interrupted())
             && reported.version.is_some();
-        (waited < timing::CAUGHT_UP_WITHIN && (is_rebuilt || !was_detached))
-            .then_some(LagChange::CaughtUp)
+        (reported.has_caught_up() && (is_rebuilt || !was_detached)).then_some(LagChange::CaughtUp)
     }
 }
 

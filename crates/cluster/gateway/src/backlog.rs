@@ -13,7 +13,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::future::join_all;
 use skewproof_control::ControlState;
-use skewproof_control::timing::{RATIONED_AFTER, with_grace};
+use skewproof_control::timing::{INGEST_CREDIT_HORIZON, RATIONED_AFTER, with_grace};
 use skewproof_log::{Log, LogError, Partition, Reader, Topic};
 use skewproof_net::lock;
 use tokio::time::{Instant, sleep};
@@ -47,6 +47,8 @@ pub struct Backlog {
     created: Instant,
     /// No entry can be older than [`RATIONED_AFTER`] before this many milliseconds after `created`.
     young_until_ms: AtomicU64,
+    /// Channels need credit until this many milliseconds after `created`.
+    rationed_until_ms: AtomicU64,
 }
 
 impl Backlog {
@@ -61,6 +63,7 @@ impl Backlog {
             is_full: AtomicBool::new(false),
             created: Instant::now(),
             young_until_ms: AtomicU64::new(0),
+            rationed_until_ms: AtomicU64::new(0),
         }
     }
 
@@ -81,12 +84,42 @@ impl Backlog {
         (age > with_grace(limit)).then_some(age)
     }
 
-    /// Whether channels have [credit](crate::credit) left.
-    pub fn has_credit(&self) -> bool {
-        lock(&self.credit).has_room(self.meter.mark())
+    /// Whether channels need [credit](crate::credit). That starts when an entry has waited for long, and
+    /// lasts while they use it all. Otherwise all that they had been kept from sending would come at once.
+    pub fn is_rationed(&self, state: &ControlState) -> bool {
+        if self.age_over(state, RATIONED_AFTER).is_some() {
+            self.keep_rationing();
+        }
+        self.created.elapsed() < Duration::from_millis(self.rationed_until_ms.load(Relaxed))
     }
 
-    /// For how long the oldest entry has been the oldest.
+    fn keep_rationing(&self) {
+        let until = self.created.elapsed() + INGEST_CREDIT_HORIZON;
+        (self.rationed_until_ms).store(until.as_millis() as u64, Relaxed);
+    }
+
+    /// Rations channels after one has been held for a view that lagged. What was applied before that wait
+    /// earns no credit, since the view may have been left out of it.
+    pub fn ration_afresh(&self) {
+        lock(&self.credit).age(Instant::now());
+        self.keep_rationing();
+    }
+
+    /// Whether channels need credit, and have none left.
+    pub fn lacks_credit(&self, state: &ControlState) -> bool {
+        if !self.is_rationed(state) {
+            return false;
+        }
+        // With nothing waiting no credit can come back, so the rationing must then run out.
+        let is_waiting = !self.age(state).is_zero();
+        let has_room = lock(&self.credit).has_room(self.meter.mark(), Instant::now());
+        if is_waiting && !has_room {
+            self.keep_rationing();
+        }
+        !has_room
+    }
+
+    /// How long ago something was last applied.
     pub fn standstill(&self) -> Duration {
         lock(&self.credit).standstill(Instant::now())
     }
@@ -97,20 +130,19 @@ impl Backlog {
             // These entries may be in a short log that is about to be replaced, and then are never applied.
             lock(&self.saved).clear();
         }
-        let mut partitions = lock(&self.saved);
+        let (mut partitions, mut last_applied) = (lock(&self.saved), Mark::default());
         for (partition, saved) in partitions.iter_mut() {
             let applied = state.offset_at(state.applied(), *partition);
-            while saved.pop_front_if(|it| it.offset < applied).is_some() {}
+            while let Some(entry) = saved.pop_front_if(|it| it.offset < applied) {
+                last_applied = last_applied.max(entry.mark);
+            }
         }
         let (firsts, now) = (
             partitions.values().flat_map(VecDeque::front),
             Instant::now(),
         );
-        let Some(oldest) = firsts.min_by_key(|it| it.at) else {
-            return Duration::ZERO;
-        };
-        lock(&self.credit).advance(oldest.mark, now);
-        now - oldest.at
+        lock(&self.credit).advance(last_applied, now);
+        (firsts.map(|it| now - it.at).max()).unwrap_or_default()
     }
 
     /// An offset that exists and is no earlier than that of the entry that was acknowledged with

@@ -11,6 +11,11 @@ use std::time::Duration;
 use skewproof_control::timing;
 use tokio::time::Instant;
 
+/// No more than one part in this many of the credit is let in within [`BURST`]. Input that comes together is
+/// applied together and returns its credit together, so versions would otherwise grow to the size of it all.
+const BURSTS_A_CREDIT: u64 = 4;
+const BURST: Duration = Duration::from_millis(50);
+
 /// The way by which records come.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Via {
@@ -27,8 +32,8 @@ pub struct Meter {
     of_channels: AtomicU64,
 }
 
-/// What a [`Meter`] said at some moment.
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
+/// What a [`Meter`] said at some moment. Later ones are greater.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Mark {
     all: u64,
     of_channels: u64,
@@ -50,36 +55,73 @@ impl Meter {
     }
 }
 
-/// How far the input had been applied at each recent moment, oldest first.
-///
 /// It ages only when something is applied, so a stall leaves the credit as it was.
 #[derive(Default)]
-pub struct Credit(VecDeque<(Instant, Mark)>);
+pub struct Credit {
+    /// How far the input had been applied at each recent moment, oldest first.
+    applied: VecDeque<(Instant, Mark)>,
+    /// When the latest burst began, and what had been let in before it.
+    burst: Option<(Instant, Mark)>,
+}
 
 impl Credit {
     /// Notes that what was let in before `mark` has been applied.
     pub fn advance(&mut self, mark: Mark, now: Instant) {
-        if self.0.back().is_none_or(|(_, last)| last.all < mark.all) {
-            self.0.push_back((now, mark));
-            let is_old = |(at, _): &(Instant, Mark)| *at + timing::INGEST_CREDIT_HORIZON <= now;
-            while self.0.get(1).is_some_and(is_old) {
-                self.0.pop_front();
-            }
+        if self
+            .applied
+            .back()
+            .is_none_or(|(_, last)| last.all < mark.all)
+        {
+            self.push(mark, now);
         }
+    }
+
+    /// Lets it age until `now`, although nothing has been applied.
+    pub fn age(&mut self, now: Instant) {
+        if let Some((_, mark)) = self.applied.back() {
+            self.push(*mark, now);
+        }
+    }
+
+    fn push(&mut self, mark: Mark, now: Instant) {
+        self.applied.push_back((now, mark));
+        let is_old = |(at, _): &(Instant, Mark)| *at + timing::INGEST_CREDIT_HORIZON <= now;
+        while self.applied.get(1).is_some_and(is_old) {
+            self.applied.pop_front();
+        }
+    }
+
+    /// What was applied within the horizon. The oldest step counts only in part, or else a version
+    /// that took long would earn credit for another as large.
+    fn bytes(&self) -> u64 {
+        let (Some((began, first)), Some((ended, second)), Some((now, last))) = (
+            self.applied.front(),
+            self.applied.get(1),
+            self.applied.back(),
+        ) else {
+            return 0;
+        };
+        let within = timing::INGEST_CREDIT_HORIZON.saturating_sub(*now - *ended);
+        let part = within.div_duration_f64(*ended - *began).min(1.0);
+        last.all - second.all + ((second.all - first.all) as f64 * part) as u64
     }
 
     /// Whether channels may send more, now that the meter is at `mark`. Other input is not charged to
     /// them, so a flood of requests cannot shut them out.
-    pub fn has_room(&self, mark: Mark) -> bool {
-        let ends = self.0.front().zip(self.0.back());
-        ends.is_none_or(|((_, first), (_, last))| {
-            mark.of_channels.saturating_sub(last.of_channels) <= last.all - first.all
+    pub fn has_room(&mut self, mark: Mark, now: Instant) -> bool {
+        self.burst.take_if(|(began, _)| *began + BURST <= now);
+        let (_, before_burst) = *self.burst.get_or_insert((now, mark));
+        let since = |earlier: Mark| mark.of_channels.saturating_sub(earlier.of_channels);
+        (self.applied.back()).is_none_or(|(_, last)| {
+            since(*last).max(since(before_burst) * BURSTS_A_CREDIT) <= self.bytes()
         })
     }
 
     /// How long ago something was last applied.
     pub fn standstill(&self, now: Instant) -> Duration {
-        self.0.back().map_or(Duration::ZERO, |(at, _)| now - *at)
+        self.applied
+            .back()
+            .map_or(Duration::ZERO, |(at, _)| now - *at)
     }
 }
 
@@ -107,7 +149,7 @@ mod tests {
                 log.push_back((via, meter.mark()));
             };
             (0..requests).for_each(|_| let_in(Via::Request));
-            while credit.has_room(meter.mark()) {
+            while credit.has_room(meter.mark(), start + TICK * tick) {
                 let_in(Via::Channel);
             }
             let of_channels = applied.iter().filter(|(via, _)| *via == Via::Channel);
@@ -131,6 +173,15 @@ mod tests {
     fn the_workers_are_busy_again_as_soon_as_a_stall_ends() {
         let ticks = flood(|tick| 100 * usize::from(!(100..200).contains(&tick)), 0);
         assert!(ticks[200..].iter().all(|(applied, _)| *applied == 100));
+    }
+
+    #[test]
+    fn a_version_that_took_twice_the_horizon_earns_credit_for_half_its_size() {
+        let (meter, mut credit, start) = (Meter::default(), Credit::default(), Instant::now());
+        credit.advance(meter.mark(), start);
+        meter.add(Via::Channel, 1000);
+        credit.advance(meter.mark(), start + 2 * timing::INGEST_CREDIT_HORIZON);
+        assert_eq!(credit.bytes(), 500);
     }
 
     #[test]

@@ -12,6 +12,9 @@ use crate::Client;
 use crate::credit::Via;
 use crate::ingest::{Deletions, Posted, stream_refusal};
 
+/// A channel waits for at most this long for views that lag, since its next batch may be for another stream.
+const HELD_FOR_VIEWS: Duration = Duration::from_secs(60);
+
 /// The streams that a channel has carried, and since when its batches have met views that lag.
 #[derive(Default)]
 pub struct Carried {
@@ -29,21 +32,21 @@ impl Client {
     pub(crate) fn overload(&self, state: &ControlState, via: Via) -> Option<String> {
         let backlog = &self.0.backlog;
         let age = backlog.age_over(state, timing::MAX_INGEST_LAG)?;
-        let stands_still = || backlog.standstill() > timing::with_grace(timing::CHANNELS_HELD_FOR);
+        let stands_still =
+            || backlog.standstill().min(age) > timing::with_grace(timing::CHANNELS_HELD_FOR);
         (via == Via::Request || stands_still()).then(|| behind(age))
     }
 
     /// Waits until a channel may read a batch of this size. Channels take turns.
     pub async fn until_credit(&self, bytes: usize) {
         let (backlog, appender, control) = (&self.0.backlog, &self.0.appender, &self.0.control);
-        let is_rationed = || (backlog.age_over(&control.state(), timing::RATIONED_AFTER)).is_some();
         let will_be_refused = || self.overload(&control.state(), Via::Channel).is_some();
-        let _turn = match appender.is_crowded() || is_rationed() {
+        let _turn = match appender.is_crowded() || backlog.is_rationed(&control.state()) {
             true => Some(backlog.turn.lock().await),
             false => None,
         };
         while appender.is_crowded()
-            || (is_rationed() && !backlog.has_credit() && !will_be_refused())
+            || (backlog.lacks_credit(&control.state()) && !will_be_refused())
         {
             sleep(timing::CREDIT_CHECK_INTERVAL).await;
         }
@@ -69,11 +72,13 @@ impl Client {
             Via::Request,
         );
         let Some(why) = lag else {
-            carried.lagging_since = None;
+            if carried.lagging_since.take().is_some() {
+                self.0.backlog.ration_afresh();
+            }
             return Ok(None);
         };
         let since = carried.lagging_since.get_or_insert_with(Instant::now);
-        if since.elapsed() < timing::CHANNELS_HELD_FOR
+        if since.elapsed() < HELD_FOR_VIEWS
             && (carried.streams.iter()).all(|it| state.refusal(*it).is_some())
         {
             return Ok(Some(why));
@@ -86,9 +91,10 @@ impl Client {
     /// Why another gateway would take a channel's batches no sooner, if that is so. A gateway that sees
     /// nothing being applied may be the one at fault.
     pub fn slowdown(&self) -> Option<String> {
-        let backlog = &self.0.backlog;
-        let age = backlog.age_over(&self.0.control.state(), timing::RATIONED_AFTER)?;
-        (backlog.standstill() < timing::MAX_INGEST_LAG).then(|| behind(age))
+        let (backlog, state) = (&self.0.backlog, self.0.control.state());
+        let age = (backlog.age_over(&state, timing::RATIONED_AFTER))
+            .or_else(|| backlog.lacks_credit(&state).then(|| backlog.age(&state)))?;
+        (backlog.standstill().min(age) < timing::MAX_INGEST_LAG).then(|| behind(age))
     }
 
     /// Holds a request for a moment, if it would be refused for an overload that may be about to pass.

@@ -604,6 +604,8 @@ pub struct ViewWork {
     pub version: Version,
     /// How long the next version has been waiting there.
     pub waited: Duration,
+    /// How long the versions that wait there should take, if that can be told.
+    pub time_left: Option<Duration>,
     /// The encoded size of the rows that the cells are in the middle of applying.
     pub applying_bytes: u64,
     /// The next version, if that lacks rows which a router has deferred.

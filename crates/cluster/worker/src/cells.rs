@@ -548,6 +548,7 @@ impl Cells {
             return self.run_shadow(kind, cell, host);
         }
         let (running, started, timer) = (hosted.running(), host.now(), Instant::now());
+        let received_at = hosted.waiting_since().unwrap_or(started);
         let (slice, task_time) = (hosted.task_cost.begin_slice(host), hosted.task_cost.time);
         let may_go_on = || {
             let is_stalled = has_paused_for_bytes();
@@ -572,6 +573,7 @@ impl Cells {
             work.bytes += bytes as u64;
             work.prepared_steps += std::mem::take(&mut hosted.shadowing.takeovers);
             hosted.inserted.0 += rows;
+            hosted.speed.note(bytes, received_at, host.now());
         }
         let (time, is_version) = (timer.elapsed(), running.unwrap_or(input) == Input::Version);
         if is_version {
@@ -763,6 +765,12 @@ impl Cells {
         behind.min().unwrap_or((newest, Duration::ZERO))
     }
 
+    /// How long the slowest cell of a critical `view` should take over the versions that wait.
+    fn time_left(&self, view: &HostedView, now: Instant) -> Option<Duration> {
+        let least = view.options.is_critical().then_some(Duration::ZERO)?;
+        (self.cells_of(view)).try_fold(least, |most, it| Some(it.time_left(now)?.max(most)))
+    }
+
     /// The last version that has been applied by every view that has not been left behind.
     pub fn applied(&self, now: Instant) -> Version {
         if self.stride.takers == Takers::All {
@@ -947,6 +955,7 @@ impl Cells {
             let work = ViewWork {
                 version,
                 waited,
+                time_left: self.time_left(view, now),
                 awaited: (self
                     .cells_of(view)
                     .filter(|it| it.applied == version && it.awaits_rows()))

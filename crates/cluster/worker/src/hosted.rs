@@ -36,6 +36,7 @@ use crate::repartition::Repartition;
 use crate::resync::{Resync, insert_netted};
 use crate::sampling::Sampling;
 use crate::shadowing::{Missed, Shadowing};
+use crate::speed::Speed;
 use crate::task::TaskCost;
 
 /// No row is expected to be inserted faster than this.
@@ -154,6 +155,7 @@ pub struct Hosted {
     resynced_by: GridId,
     /// The rows that frames have brought, and the time that inserting them took.
     pub inserted: (usize, Duration),
+    pub speed: Speed,
     /// The bytes and the rows that the cell held when it was last measured.
     size: (usize, usize),
     /// The bytes of that which were undo records.
@@ -206,6 +208,7 @@ impl Hosted {
             resync: None,
             resynced_by: 0,
             inserted: (0, Duration::ZERO),
+            speed: Speed::default(),
             size: (0, 0),
             undo_bytes: 0,
             pins: Vec::new(),
@@ -434,6 +437,21 @@ impl Hosted {
     /// When the oldest version that has not been applied was received.
     pub fn waiting_since(&self) -> Option<Instant> {
         self.queue.front().map(|queued| queued.received_at)
+    }
+
+    /// How long the versions that wait should take. That cannot be told while some of their rows are elsewhere.
+    pub fn time_left(&self, now: Instant) -> Option<Duration> {
+        let size = |it: &Queued| {
+            let rows = it.section_bytes - it.sections.len() * size_of::<Section>();
+            it.awaited.is_empty().then_some(rows + it.taken_bytes)
+        };
+        match (
+            self.queue.iter().map(size).sum::<Option<usize>>()?,
+            self.waiting_since(),
+        ) {
+            (_, None) => Some(Duration::ZERO),
+            (bytes, Some(since)) => self.speed.time_for(bytes, since, now),
+        }
     }
 
     /// The kind of the task that has been started and has not ended, if there is one.

@@ -34,6 +34,7 @@ mod senders;
 mod shadowing;
 #[cfg(test)]
 mod shadowing_tests;
+mod speed;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -454,7 +455,7 @@ impl Worker {
         if !live.is_zero() {
             self.background.pace.note_live_work(live);
         }
-        self.report_progress();
+        self.report_progress(now - started);
         Ok(())
     }
 
@@ -539,8 +540,9 @@ impl Worker {
         });
     }
 
-    fn report_progress(&self) {
-        let busy = self.assembly.is_receiving(Instant::now());
+    /// Frames have come unread during this `turn`, so after a long one it is no sign of a bad link to lack them.
+    fn report_progress(&self, turn: Duration) {
+        let busy = self.assembly.is_receiving(Instant::now()) || turn > timing::FRAME_OVERDUE_AFTER;
         let (received, applied) = (
             self.received(),
             self.cells.applied(self.endpoint.host().now()),

@@ -191,6 +191,10 @@ impl<'a> Loaded<'a> {
             {
                 Ok(())
             }
+            Some(Err(error)) => Err((
+                Promise::Converges,
+                format!("the view cannot be read: {}", error.message),
+            )),
             _ => Err((
                 Promise::Exact,
                 format!("the view does not count each key {times} times"),

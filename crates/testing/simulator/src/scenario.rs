@@ -102,6 +102,8 @@ pub enum Scenario {
     Sick,
     /// A worker is slow, and then a channel overloads them all. Only the first may move cells.
     SlowWorker,
+    /// The same beside a view of another stream, for whose sake the flooded one is left behind.
+    FloodedView,
     /// Nodes are told to stop at any moment, in half the runs among any other faults.
     Handover,
     /// A recovery loses a worker that it is filling, or a router. It must keep what it has loaded.
@@ -181,6 +183,7 @@ impl Run {
                 | Scenario::Takeover
                 | Scenario::Sick
                 | Scenario::SlowWorker
+                | Scenario::FloodedView
         ) {
             // A change of plan is given up only at an eviction.
             setup.policy.replanning = Arc::new(ByTraffic);
@@ -301,6 +304,7 @@ impl Run {
             | Scenario::Failover
             | Scenario::Sick
             | Scenario::SlowWorker
+            | Scenario::FloodedView
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
@@ -327,6 +331,7 @@ impl Run {
             Scenario::Failover => failover::play(clients, random).await,
             Scenario::Sick => sick::play(clients, random).await,
             Scenario::SlowWorker => slow_worker::play(clients, random).await,
+            Scenario::FloodedView => slow_worker::play_beside_another(clients, random).await,
             Scenario::Takeover => takeover::play(clients, random).await,
             _ => return None,
         })
@@ -532,7 +537,9 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
             {
                 *count = overload::WORKERS
             }
-            Scenario::SlowWorker if *role == Role::Worker => *count = slow_worker::WORKERS,
+            Scenario::SlowWorker | Scenario::FloodedView if *role == Role::Worker => {
+                *count = slow_worker::WORKERS
+            }
             Scenario::Sick if *role == Role::Worker => *count = 4,
             Scenario::Sick | Scenario::Handover => *count = 2.max(*count),
             Scenario::Replicas if *role == Role::Worker => *count += 1,

@@ -1,9 +1,7 @@
 //! A channel feeds a view with one copy. First one worker's machine is slow, and then all are overloaded.
 //!
-//! The one must lose its cells and stay out. Overload must cost nobody any, and every batch must count once.
-//!
-//! At these prices a few bytes are much work, so the routers' credit does not hold, and the view keeps lagging. The
-//! channel is then held, and now and then refused.
+//! The one must lose its cells and stay out. Overload must cost nobody any, must keep the workers busy, and must
+//! only slow the channel, whose producer makes up for lost time at any speed. Every batch must count once.
 
 use std::cell::Cell;
 use std::sync::Arc;
@@ -14,7 +12,7 @@ use futures::future::join;
 use skewproof_gateway::{Carried, Client, Submitted, Via};
 use skewproof_input::{Records, Refusal};
 use skewproof_query::Stream;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::clients::Clients;
 use crate::overload::{KEYS, Loaded};
@@ -33,6 +31,15 @@ const USUAL_SPACING: Duration = Duration::from_millis(100);
 const SLOWNESS: u32 = 20;
 const FLOOD_SPACING: Duration = Duration::from_millis(3);
 const FLOOD_LASTS: Duration = Duration::from_secs(30);
+/// The part of the flood for which the busiest worker must run.
+const LEAST_BUSY: f64 = 0.9;
+
+pub async fn play_beside_another(clients: &Clients, random: &Random) -> Outcome<Duration> {
+    (clients.define("CREATE STREAM IF NOT EXISTS quiet (k BIGINT)".into())).await;
+    let view = "other AS SELECT k, COUNT(*) AS n FROM quiet GROUP BY k";
+    (clients.define(format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view}"))).await;
+    play(clients, random).await
+}
 
 pub async fn play(clients: &Clients, random: &Random) -> Outcome<Duration> {
     let loaded = Loaded::new(clients, random).await?;
@@ -65,15 +72,17 @@ pub async fn play(clients: &Clients, random: &Random) -> Outcome<Duration> {
     let feeding = world.ask(&gateway, |client| {
         feed(client, move || *crate::random::lock(&its))
     });
-    let ((), rounds) = join(events, feeding).await;
-    failure.take().map_or(Ok(()), Err)?;
-    let rounds = rounds.expect("no gateway fails");
-    let (rounds, held) =
-        rounds.map_err(|why| (Promise::Fresh, format!("a batch failed: {why}")))?;
-    world.verdict.count("batches held", held);
+    let ((), fed) = join(events, feeding).await;
+    let fed = fed.expect("no gateway fails");
+    let fed = fed.map_err(|why| (Promise::Fresh, format!("a batch failed: {why}")))?;
+    world.verdict.count("batches held", fed.held);
     sleep(FLOOD_LASTS).await;
-    loaded.check_counts(1 + rounds as i64).await?;
-    Ok(Duration::ZERO)
+    loaded.check_counts(1 + fed.rounds as i64).await?;
+    failure.take().map_or(Ok(()), Err)?;
+    match fed.refusal {
+        Some(why) => Err((Promise::Fresh, format!("the channel was refused: {why}"))),
+        None => Ok(Duration::ZERO),
+    }
 }
 
 async fn slow_one(loaded: &Loaded<'_>) -> Outcome<()> {
@@ -102,32 +111,43 @@ async fn slow_one(loaded: &Loaded<'_>) -> Outcome<()> {
 /// Waits for `period`, and returns the part of it for which the busiest worker ran.
 async fn busiest(loaded: &Loaded<'_>, period: Duration) -> f64 {
     let workers = loaded.living_workers();
-    let earlier = Vec::from_iter(workers.iter().map(|it| it.cpu_time()));
+    let earlier = Vec::from_iter(workers.iter().map(|it| it.time_run()));
     sleep(period).await;
-    let used = (workers.iter().zip(earlier)).map(|(it, then)| it.cpu_time() - then);
+    let used = (workers.iter().zip(earlier)).map(|(it, then)| it.time_run() - then);
     used.max().unwrap_or_default().div_duration_f64(period)
 }
 
 async fn overload_all(loaded: &Loaded<'_>) -> Outcome<()> {
     let members = || loaded.clients.oracle.truth().audit.members();
     let before = members();
-    sleep(FLOOD_LASTS).await;
-    match members() == before {
-        true => Ok(()),
-        false => Err((Promise::Fresh, "overload moved somebody's work".into())),
-    }
+    let busy = busiest(loaded, FLOOD_LASTS).await;
+    tracing::info!("the busiest worker ran for {busy:.2} of the flood");
+    let complaint = match members() == before {
+        false => "overload moved somebody's work".into(),
+        true if busy < LEAST_BUSY => format!("no worker ran for over {busy:.2} of the flood"),
+        true => return Ok(()),
+    };
+    Err((Promise::Fresh, complaint))
 }
 
-/// Sends all the keys again and again as a channel would, until there is no `spacing`. Says how often,
-/// and how many batches were held instead of refused.
-async fn feed(
-    client: Client,
-    spacing: impl Fn() -> Option<Duration>,
-) -> Result<(u64, u64), String> {
+/// What became of a channel's batches.
+#[derive(Default)]
+struct Fed {
+    /// How often all the keys were sent.
+    rounds: u64,
+    /// How many batches had to wait.
+    held: u64,
+    /// The first reason for which one had to be sent again.
+    refusal: Option<Refusal>,
+}
+
+/// Sends all the keys again and again as a channel would, until there is no `spacing`.
+async fn feed(client: Client, spacing: impl Fn() -> Option<Duration>) -> Result<Fed, String> {
     let catalog = client.fresh_catalog().await.map_err(|it| it.message)?;
     let stream = catalog.stream("keys").expect("it has been created");
     let mut submitted = Vec::new();
-    let (mut batches, mut held, mut carried) = (0, 0, Carried::default());
+    let (mut batches, mut fed, mut carried) = (0, Fed::default(), Carried::default());
+    let mut due = Instant::now();
     while batches % ROUND_BATCHES > 0 || spacing().is_some() {
         let first = (batches % ROUND_BATCHES) as i64 * BATCH_KEYS;
         let keys = Arc::new(Int64Array::from_iter_values(first..first + BATCH_KEYS));
@@ -138,18 +158,18 @@ async fn feed(
             skipped: 0,
             batch: RecordBatch::try_new(stream.schema(), vec![keys]).expect("they match"),
         };
-        let (offered, mut was_refused) = (Instant::now(), false);
+        let offered = Instant::now();
         submitted.push(loop {
             match offer(&client, &mut carried, stream, records.clone()).await {
                 Ok(taken) => break taken,
-                Err(_) => was_refused = true,
+                Err(why) => _ = fed.refusal.get_or_insert(why),
             }
             sleep(USUAL_SPACING).await;
         });
-        held += u64::from(!was_refused && offered.elapsed() > USUAL_SPACING);
+        fed.held += u64::from(offered.elapsed() > USUAL_SPACING);
         batches += 1;
-        // It does not make up for lost time. See journal/overload.md for what happens if it does.
-        sleep(spacing().unwrap_or(FLOOD_SPACING)).await;
+        due += spacing().unwrap_or(FLOOD_SPACING);
+        sleep_until(due).await;
     }
     for outcome in client.settle(submitted).await {
         let receipt = outcome.map_err(|why| why.to_string())?;
@@ -158,7 +178,8 @@ async fn feed(
             .await
             .map_err(|it| it.message)?;
     }
-    Ok((batches / ROUND_BATCHES, held))
+    fed.rounds = batches / ROUND_BATCHES;
+    Ok(fed)
 }
 
 async fn offer(

@@ -259,7 +259,7 @@ fn no_dashboard_waits_for_a_sick_router_or_leader_or_for_a_node_that_stops() {
 #[test]
 fn a_slow_worker_loses_its_cells_and_an_overloaded_one_keeps_them() {
     assert_covers(
-        &run(Scenario::SlowWorker, 0..6),
+        &run(Scenario::SlowWorker, 0..16),
         &["slow workers", "batches held"],
     );
 }

@@ -26,6 +26,8 @@ pub struct Machine {
     last_sent: Mutex<Bytes>,
     rows_read: Mutex<usize>,
     cpu_time: Mutex<Duration>,
+    /// When the work that it has been charged for will be done.
+    done_at: Mutex<Instant>,
     /// How many times longer than its CPU time work takes.
     slowness: Mutex<u32>,
 }
@@ -42,6 +44,7 @@ impl Machine {
             last_sent: Mutex::default(),
             rows_read: Mutex::default(),
             cpu_time: Mutex::default(),
+            done_at: Mutex::new(Instant::now()),
             slowness: Mutex::new(1),
         }
     }
@@ -76,12 +79,19 @@ impl Machine {
     pub fn spend(&self, price: Duration) -> Duration {
         if self.prices().is_metered {
             *lock(&self.cpu_time) += price;
+            let mut done_at = lock(&self.done_at);
+            *done_at = Instant::now().max(*done_at) + price;
         }
         price * *lock(&self.slowness)
     }
 
     pub fn cpu_time(&self) -> Duration {
         *lock(&self.cpu_time)
+    }
+
+    /// The same without the work that has been charged and is not yet done.
+    pub fn time_run(&self) -> Duration {
+        self.cpu_time() - (*lock(&self.done_at) - Instant::now())
     }
 
     pub fn count(&self, work: Work) {
