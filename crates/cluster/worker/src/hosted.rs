@@ -592,9 +592,8 @@ impl Hosted {
     fn start_load(&mut self) -> Option<Task> {
         let (caller, load) = self.loads.front()?.clone();
         let mut contents = self.contents.take()?;
-        if let Some(attachment) = self.attachment.take() {
-            attachment.take_over(&mut contents.cell, &mut contents.history);
-        }
+        let time_micros = (self.attachment.take())
+            .map(|it| it.take_over(&mut contents.cell, &mut contents.history));
         let allowance = self.allowance.clone();
         Some(Sliced::new(move || {
             let Contents {
@@ -603,6 +602,7 @@ impl Hosted {
                 freezer,
             } = &mut *contents;
             cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
+            time_micros.into_iter().for_each(|it| cell.expire(it));
             let done = (history.advance(cell, &load)).map(|(loading, bytes)| Done::Load {
                 caller,
                 loading,
