@@ -35,7 +35,26 @@ Prometheus extrapolates by each end's distance from the range's bounds. A view c
 Plain growth over sampled time does too, but it makes `increase` of a new series twenty times too large when two samples 15 s apart are stretched over five minutes.
 
 An independent tester (a model) compared them with Prometheus on awkward series. An interval longer than the window was silently too low, and is now refused. One NaN made a rate NaN, which in SQL passes every threshold,
-and one `le` that was no number failed a whole view: both are now passed over. Prometheus's cap at zero needs the distance to the range's start, so that difference is stated instead.
+and one `le` that was no number failed a whole view: both are now passed over.
+
+### Clocks that are ahead, zero, and uneven buckets
+
+A range has only a lower bound, so samples from the future counted at once. A tester (a model) got an `increase` of 1,661 where Prometheus had 300.
+
+| Option | Verdict |
+|---|---|
+| Refuse samples from the future | Every clock is a little ahead or behind, and a refused sample is lost. |
+| Add `ts <= now()` | It is lowered to inner views and a join. 56 MB. |
+| Give each future sample a twin in the same window, which leaves it no growth | Built first, in the belief that it cost nothing. But each branch of the union became a view. 30 MB. |
+| Join the sums to those of the future samples | 26 MB, in seven views. |
+| **Add the future samples' steps again, negated** | Chosen. 25 MB, and sums are exact. |
+
+Those are the state of a view of 100,000 samples in 1,000 series, which took 21 MB before. Its workers' time rose by about half, in one run on a busy host.
+
+Prometheus does not extrapolate a counter to below zero. That cap applies to the start's share of the unsampled time, and a view knows only the sum of both shares. Taking half halves the worst error, and a counter that starts at 0 gets nothing from before it.
+An exact answer changes with every millisecond, so a view would have to write every series in every version. The bound of 1.7 scrapes is for a series whose one end is 2.2 scrapes from the range's, where Prometheus adds half a scrape and a view all.
+
+Another tester (a model) found a quantile of 0.971 against 0.833 while only some instances had a bucket. Prometheus raises each bucket to the count of those below it, and now so does a view.
 
 A view of `rate` costs ten times as much as taking the samples in, because `lag` keeps and orders every one. Storing each sample's growth once, for all views, would be the next thing to try.
 

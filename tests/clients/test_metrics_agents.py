@@ -1,10 +1,11 @@
 """A real Prometheus and a real Collector send their samples, and views compute with them as Prometheus does."""
 
+import itertools
 import math
 import struct
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Generator, Iterator, Mapping, Sequence
+from contextlib import closing, contextmanager
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -145,6 +146,87 @@ def test_a_series_that_spans_the_range_has_just_the_rate_of_prometheus(cluster: 
         # Only while the last sample is fresh does the series span the range.
         expected = prometheus.values("rate(n[10m])", time=at.timestamp())
         assert [value] == pytest.approx(expected, rel=1e-9 if at.timestamp() < now + 15 else 0.1)
+
+
+def increases_beside_prometheus(
+    cluster: Cluster, directory: Path, name: str, counters: Mapping[str, Sequence[tuple[float, float]]]
+) -> Generator[dict[str, tuple[float, float]], None, None]:
+    """Again and again, each counter's increase in five minutes: in a view, and by Prometheus at that view's time."""
+    query = f"SELECT labels ->> 'case' AS name, value FROM increase({name}, 'n', INTERVAL '5 minutes')"
+    cluster.sql(f"CREATE STREAM {name} WITH (metrics = '1 hour')")
+    cluster.sql(f"CREATE MATERIALIZED VIEW of_{name} AS {query}")
+    request = b"".join(series({b"__name__": b"n", b"case": case.encode()}, *it) for case, it in counters.items())
+    assert write(cluster, name, request)[0] == 204
+    cluster.await_rows(f"SELECT count(*) FROM {name}", [(sum(map(len, counters.values())),)])
+    prometheus = Prometheus(directory, {})
+    prometheus.command.append("--web.enable-remote-write-receiver")
+    with prometheus:
+        urlopen(f"{prometheus.url}/api/v1/write", pa.compress(request, "snappy", asbytes=True)).close()
+        for source in itertools.cycle([f"of_{name}", f"({query}) AS it"]):
+            clock = "now()" if source.startswith("(") else "current_version_time()"
+            rows = cluster.sql(f"SELECT name, value, {clock} FROM {source}")
+            at = rows[0][2]
+            # Every sample is on a whole second, where the two may round the time differently.
+            if 1000 < at.microsecond < 999_000:
+                theirs = prometheus.ask("increase(n[5m])", time=at.timestamp())
+                expected = {it["metric"]["case"]: float(it["value"][1]) for it in theirs}
+                assert sorted(expected) == sorted(it[0] for it in rows)
+                yield {case: (value, expected[case]) for case, value, _ in rows}
+
+
+def test_samples_from_a_clock_that_is_ahead_count_when_their_time_comes(cluster: Cluster, tmp_path: Path) -> None:
+    now = int(time.time())
+    counters = {
+        "faster": [(now + at, 5000 + at + max(at, 0) ** 2) for at in range(-600, 590)],
+        "reset": [(now + at, 5000 + at if at < 400 else at) for at in range(-600, 590, 15)],
+        "unborn": [(now + at, at) for at in range(500, 590, 15)],
+    }
+    seen = set()
+    with closing(increases_beside_prometheus(cluster, tmp_path / "prometheus", "ahead", counters)) as answers:
+        while len(seen) < 4:
+            answer = next(answers)
+            assert [ours for ours, _ in answer.values()] == pytest.approx([theirs for _, theirs in answer.values()], rel=1e-9)
+            seen.add(round(answer["faster"][0]))
+
+
+def test_counters_that_begin_end_or_are_near_zero_differ_by_no_more_than_is_stated(cluster: Cluster, tmp_path: Path) -> None:
+    now, growth = int(time.time()), 10
+    cases = itertools.product(range(-330, -100, 7), [-60, -20, 500], [0, 3, 8, 1000], [15, 17])
+    counters = {
+        f"{start} {end} {first} {step}": [(now + at, first + growth * n) for n, at in enumerate(range(start, end, step))]
+        for start, end, first, step in cases
+    }
+    counters["rare"] = [(now + at, int(at > -20)) for at in range(-600, 590, 15)]
+    counters["young"] = [(now - 30, 0), (now - 15, 100)]
+    with closing(increases_beside_prometheus(cluster, tmp_path / "prometheus", "awkward", counters)) as answers:
+        for answer in itertools.islice(answers, 6):
+            rare, (young, _) = answer.pop("rare"), answer.pop("young")
+            assert abs(rare[0] - rare[1]) <= 0.5 / 19 + 1e-9
+            # Half a scrape after its last sample, and nothing from below zero.
+            assert young == pytest.approx(150)
+            assert max(abs(ours - theirs) for ours, theirs in answer.values()) <= 1.7 * growth
+
+
+def test_a_quantile_is_that_of_prometheus_while_instances_have_different_buckets(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.sql("CREATE STREAM uneven WITH (metrics = '1 hour')")
+    buckets = {b"old": {b"0.5": 6, b"1": 9, b"+Inf": 10}, b"new": {b"0.5": 6, b"0.75": 8, b"1": 9, b"+Inf": 10}}
+    now = int(time.time())
+    request = b"".join(
+        series({b"__name__": b"b", b"instance": name, b"le": le}, *[(now - 15 * (9 - at), n * (at + 9)) for at in range(9)])
+        for name, counts in buckets.items()
+        for le, n in counts.items()
+    )
+    assert write(cluster, "uneven", request)[0] == 204
+    prometheus = Prometheus(tmp_path / "prometheus", {})
+    prometheus.command.append("--web.enable-remote-write-receiver")
+    with prometheus:
+        urlopen(f"{prometheus.url}/api/v1/write", pa.compress(request, "snappy", asbytes=True)).close()
+        for percent in (50, 70, 85):
+            query = f"SELECT * FROM histogram_quantile(uneven, 'b', INTERVAL '1 hour', 0.{percent})"
+            cluster.sql(f"CREATE MATERIALIZED VIEW p{percent} AS {query}")
+            expected = prometheus.values(f"histogram_quantile(0.{percent}, sum by (le) (rate(b[1h])))")
+            for read in (query, f"SELECT * FROM p{percent}"):
+                assert list(eventually(lambda read=read: cluster.sql(read))[0]) == pytest.approx(expected, rel=1e-9)
 
 
 def test_remote_write_saves_what_it_can_and_names_the_rest(cluster: Cluster) -> None:

@@ -178,24 +178,35 @@ fn literal(text: &str) -> String {
 /// Each counter's labels, and its growth in the last `seconds` over `divisor`. A fall is a reset to zero.
 ///
 /// As in Prometheus, the growth between the first and the last sample is stretched over the whole range if they lie
-/// near its ends, and otherwise by one interval. Only their distance from each other is known, since a view cannot
-/// compute with the clock.
+/// near its ends, and otherwise by one interval, but never back to below zero. A view cannot compute with the clock,
+/// so the two ends get equal shares.
+///
+/// The steps to samples from the future are taken out again, which is exact, as all sums are. That costs less than
+/// `ts <= now()`, which would keep every sample twice more.
 fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> String {
     let metric = literal(metric);
     format!(
-        "SELECT series::jsonb AS labels, growth / {divisor}::float8 * CASE WHEN sampled * (1 + 2.2::float8 / steps) >= {seconds} \
-             THEN {seconds}::float8 / sampled ELSE 1 + 1::float8 / steps END AS value \
-         FROM (SELECT series, count(*) AS steps, sum(extract(epoch FROM ts - earlier_ts)::float8) AS sampled, \
-                 sum(CASE WHEN value < earlier THEN value ELSE value - earlier END) AS growth \
+        "WITH pairs AS (SELECT series, ts, CASE WHEN earlier_ts IS NULL THEN value END AS first, \
+                 extract(epoch FROM ts - earlier_ts)::float8 AS sampled, \
+                 CASE WHEN value < earlier THEN value ELSE value - earlier END AS growth \
              FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
                  FROM (SELECT labels::text AS series, ts, value FROM {samples} \
                      WHERE name = {metric} AND value <> 'NaN' AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
-                 WINDOW w AS (PARTITION BY series ORDER BY ts)) AS pairs \
-             WHERE earlier_ts < ts GROUP BY series) AS counters"
+                 WINDOW w AS (PARTITION BY series ORDER BY ts)) AS lagged \
+             WHERE earlier_ts IS NULL OR earlier_ts < ts) \
+         SELECT series::jsonb AS labels, (growth + margin + CASE WHEN first >= 0 AND first < margin THEN first ELSE margin END) \
+             / {divisor}::float8 AS value \
+         FROM (SELECT series, first, growth, growth / 2 * CASE WHEN sampled * (1 + 2.2::float8 / steps) >= {seconds} \
+                 THEN {seconds}::float8 / sampled - 1 ELSE 1::float8 / steps END AS margin \
+             FROM (SELECT series, min(first) AS first, sum(steps) AS steps, sum(sampled) AS sampled, sum(growth) AS growth \
+                 FROM (SELECT series, first, CASE WHEN first IS NULL THEN 1 END AS steps, sampled, growth FROM pairs \
+                     UNION ALL SELECT series, NULL, -1, -sampled, -growth FROM pairs WHERE first IS NULL AND ts > now()) AS signed \
+                 GROUP BY series HAVING sum(steps) > 0) AS counters) AS stretched"
     )
 }
 
 /// A column for each of `labels`, and the quantile of the buckets that have those labels, as Prometheus finds it.
+/// A bucket that only some series have is raised to the count of those below it.
 fn interpolation(buckets: &str, quantile: f64, labels: &[&str]) -> String {
     let list = |item: &dyn Fn(usize, &str) -> String| {
         String::from_iter(
@@ -220,8 +231,9 @@ fn interpolation(buckets: &str, quantile: f64, labels: &[&str]) -> String {
              ELSE coalesce(lower_le, 0) + (le - coalesce(lower_le, 0)) * ({quantile}::float8 * total - lower_n) / nullif(n - lower_n, 0) END) AS value \
          FROM (SELECT {keys}le, n, lag(le) OVER w AS lower_le, coalesce(lag(n) OVER w, 0) AS lower_n, \
                  max(CASE WHEN le = 'Infinity' THEN n END) OVER ({partition}) AS total \
+             FROM (SELECT {keys}le, max(n) OVER ({partition} ORDER BY le) AS n \
              FROM (SELECT {keys}le, sum(value) AS n FROM (SELECT {taken}CASE WHEN labels ->> 'le' ~ '{BOUND}' THEN (labels ->> 'le')::float8 END AS le, value FROM ({buckets}) AS series) AS labelled \
-                 WHERE le IS NOT NULL GROUP BY {keys}le) AS summed \
+                 WHERE le IS NOT NULL GROUP BY {keys}le) AS summed) AS rising \
              WINDOW w AS ({partition} ORDER BY le)) AS bounded \
          WHERE total > 0 AND n >= {quantile}::float8 * total AND (lower_n < {quantile}::float8 * total OR lower_le IS NULL) \
          {group} HAVING count(*) > 0"
