@@ -177,6 +177,16 @@ def test_a_serializable_pipeline_updates_the_version_that_it_read(cluster: Clust
     assert cluster.sql("SELECT DISTINCT a FROM t") == [(100,)]
 
 
+@pytest.mark.parametrize("first", ["SELECT a FROM t", "DELETE FROM t WHERE k = (SELECT max(k) FROM t)"])
+@pytest.mark.parametrize("late", ["SET TRANSACTION", "BEGIN"])
+def test_a_transaction_cannot_become_serializable_after_its_first_query(cluster: Cluster, first: str, late: str) -> None:
+    with cluster.connect() as session:
+        session.execute(f"BEGIN; {first}; {late} ISOLATION LEVEL READ COMMITTED")
+        with pytest.raises(errors.ActiveSqlTransaction):
+            session.execute(f"{late} ISOLATION LEVEL SERIALIZABLE")
+        session.execute("ROLLBACK")
+
+
 def test_a_begin_within_a_serializable_string_keeps_its_version(cluster: Cluster) -> None:
     with cluster.connect() as session:
         session.execute("SET default_transaction_isolation = 'serializable'")

@@ -114,6 +114,9 @@ impl Session {
             let defaults = Some(self.defaults()).filter(Transaction::is_repeatable);
             self.implicit = defaults.map(|it| it.reading);
         }
+        if let Some(transaction) = &mut self.transaction {
+            transaction.has_queried |= may_read;
+        }
         // The future for any command is large, and moving it would be a good part of a small read.
         match (self.settings.statement_timeout(), command) {
             (Some(limit), command) => tokio::time::timeout(limit, Box::pin(self.run(command)))

@@ -21,6 +21,8 @@ pub(crate) struct Transaction {
     pub failed: bool,
     pub(super) read_only: bool,
     pub(super) isolation: String,
+    /// Whether a statement has read or written, after which its isolation is settled.
+    pub(super) has_queried: bool,
     pub(super) reading: Reading,
     /// Oldest first. A name may be used again, and then means the latest.
     savepoints: Vec<Savepoint>,
@@ -59,7 +61,13 @@ impl Transaction {
                     self.read_only = is_read_only;
                 }
                 TransactionMode::IsolationLevel(level) => {
-                    self.isolation = level.to_string().to_lowercase();
+                    let level = level.to_string().to_lowercase();
+                    if self.has_queried && level != self.isolation {
+                        let message =
+                            "SET TRANSACTION ISOLATION LEVEL must be called before any query";
+                        return Err(SqlError::new("25001", message));
+                    }
+                    self.isolation = level;
                 }
             }
         }
@@ -80,6 +88,7 @@ impl Session {
             failed: false,
             read_only: setting("default_transaction_read_only") == "on",
             isolation: setting("default_transaction_isolation").to_owned(),
+            has_queried: false,
             savepoints: Vec::new(),
             reading: Reading::of_transaction(&self.client),
         }
@@ -91,6 +100,7 @@ impl Session {
         if let Some(reading) = self.implicit.take() {
             transaction.reading = reading;
         }
+        transaction.has_queried |= !self.changes().is_empty();
         self.transaction.insert(transaction).adopt(modes)
     }
 
