@@ -154,6 +154,9 @@ def test_a_user_cannot_try_guesses_at_the_secrets_of_anothers_sink(tmp_path: Pat
         status, words = try_out("hook", "hush")
         assert status == 1 and "another user owns" in words and try_out("hook", "wrong") == (status, words)
         assert [try_out("own", "hush")[0] for _ in range(2)] == [0, 0]
+        for secret in ("hush", "wrong"):
+            with cluster.connect(user="team") as team, pytest.raises(psycopg.Error, match='would change "hook"'):
+                team.execute(f"ALTER SINK hook SET (webhook = '{webhook.base}/{secret}')")
 
 
 def test_dbt_deploys_an_edited_model_with_no_gap(tmp_path: Path, webhook: Webhook) -> None:

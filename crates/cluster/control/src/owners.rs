@@ -144,7 +144,9 @@ impl Owners {
         );
         if let Some(other) = changed.iter().find(|it| !is_own(**it)) {
             let view = old.views().find(|it| it.id == *other).map(|it| &*it.name);
-            let name = view.or(before.get(other).copied());
+            // A sink that stays as it is has no part in `change`, which must not show that a secret was guessed.
+            let sink = old.sinks.values().find(|it| it.id == *other);
+            let name = (view.or(sink.map(|it| &*it.name))).or(before.get(other).copied());
             let what = name.map_or("a view".into(), |it| format!("\"{it}\""));
             let owner = self.of(*other).map_or("an administrator", |it| &it.name);
             return Err(denied(format_args!(
