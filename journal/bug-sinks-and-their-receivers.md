@@ -56,3 +56,10 @@ A limit that does not depend on the other sinks at all would let their number en
 - Bad rows that come faster than that delay the good ones, until the backlog is full. Each costs a search and two saved records.
 - A receiver in an outage may still take repeats, because it knows them from memory. Its changes are then set aside, and come late.
 - The receiver is not told when a view's failure ends.
+
+## A view that changes its provider
+
+The simulator's `mixed` seed 167 had a sink begin one version late, with no gap. Its view had just changed over to a shared view, which was not yet prompt and so had left that version out. A sink that was behind such a change could miss a short-lived row in the same way.
+A sink now reads the former provider up to the change, if the new one has left out a version that the former took.
+
+One run with kills had a single gap, whose log was not kept. Reading the code found only the causes that the manual lists, such as retracing for over two minutes, so it is unexplained.

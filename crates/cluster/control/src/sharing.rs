@@ -128,13 +128,33 @@ impl ControlState {
 
     /// `selection`, rewritten if need be to read the provider of its view.
     pub fn provided(&self, selection: &Selection) -> Selection {
+        self.provided_by(selection, self.provider(selection.view.id))
+    }
+
+    /// The same for any of that view's providers.
+    pub(crate) fn provided_by(
+        &self,
+        selection: &Selection,
+        provider: Option<&Deployment>,
+    ) -> Selection {
         let view = selection.view.id;
-        match (self.sharing.0.get(&view), self.provider(view)) {
+        match (self.sharing.0.get(&view), provider) {
             (Some(instance), Some(provider)) if provider.view.id != view => {
                 selection.from_shared(&provider.view, &instance.template, &instance.constants)
             }
             _ => selection.clone(),
         }
+    }
+
+    /// The provider that answered for `view` at `version`, and the last version that it did, unless it still does.
+    pub(crate) fn former_provider(
+        &self,
+        view: ViewId,
+        version: Version,
+    ) -> Option<(&Deployment, Version)> {
+        let mut changes = self.sharing.0.get(&view)?.providers.windows(2);
+        let change = changes.find(|it| version < it[1].0)?;
+        Some((self.layout.views.get(&change[0].1)?, change[1].0 - 1))
     }
 
     /// Whether `change` is still possible. A shared view may have failed since it was chosen.

@@ -41,7 +41,7 @@ pub struct SinkSource {
     pub rows: Selection,
     /// What it does with errors.
     pub on_error: OnError,
-    /// The last of those versions, or `Version::MAX` if the view has not been replaced.
+    /// The last of those versions, or `Version::MAX` if neither the view nor its provider has been replaced.
     pub until: Version,
 }
 
@@ -72,11 +72,22 @@ impl ControlState {
         let (mut all, width) = (Selection::all(view.clone()), view.visible_columns().len());
         all.outputs.truncate(width);
         all.columns.truncate(width);
+        let provider = self.provider(view.id);
+        // The present provider will do for earlier versions too, unless it has left out one that the former took.
+        let former = self
+            .former_provider(view.id, version)
+            .filter(|(former, until)| {
+                let strides = (version..=*until).rev().map_while(|it| self.footstep(it));
+                strides.map(|it| &it.stride).any(|it| {
+                    it.is_taken_by(former.view.id)
+                        && provider.is_some_and(|new| !it.is_taken_by(new.view.id))
+                })
+            });
         Some(Arc::new(SinkSource {
             view: view.id,
-            rows: self.provided(&all),
+            rows: self.provided_by(&all, former.map(|it| it.0).or(provider)),
             on_error: self.catalog.options(view.id).on_error,
-            until: Version::MAX,
+            until: former.map_or(Version::MAX, |it| it.1),
         }))
     }
 

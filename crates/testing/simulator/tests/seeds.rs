@@ -356,3 +356,8 @@ fn views_of_tables_are_exact_under_faults() {
     ];
     assert_covers(&run(Scenario::Tables, 0..40), &events);
 }
+
+#[test]
+fn a_sink_takes_a_version_that_only_its_views_former_provider_took() {
+    run(Scenario::Mixed, 167..168);
+}
