@@ -49,5 +49,5 @@ The third fix at first judged by the sink's own version, which also stands still
 ## What remains
 
 - A successor repeats the resolutions of the last five minutes. In a group that still has other firing alerts, Alertmanager may list one as resolved again. Prometheus does that for fifteen.
-- If the trouble ends just as the sink moves, `SkewproofAlertsUnreliable` is left to expire, which takes up to five minutes.
+- `SkewproofAlertsUnreliable` is in no journal, and at first lasted five minutes after its gateway's death. A successor now asks Alertmanager for it once. One that a cut-off gateway raises later expires after 90 s. Asking again and again would have the two gateways resolve and raise it in turns.
 - The simulator runs the journal, but not the pager. The timers have a unit test that moves the sink at every step, and the rest is tested against Alertmanager 0.25.

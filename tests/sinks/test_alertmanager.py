@@ -139,6 +139,25 @@ def test_a_view_that_fails_raises_an_alert_and_resolves_none(cluster: Cluster, m
     cluster.sql(f"DROP SINK {rule.name}")
 
 
+def test_a_successor_resolves_the_alert_about_the_sink_if_its_trouble_has_ended(
+    tmp_path: Path, manager: Alertmanager, pages: Pages
+) -> None:
+    with Cluster(tmp_path / "cluster", "--gateways", 2, "--no-restart", workers=1) as cluster:
+        rule, gateways = Rule(cluster, manager.url), [it["id"] for it in cluster.nodes("gateway")]
+        rule.put("idle", 0, 0)
+        eventually(lambda: pages.of(alertname=TROUBLE))
+        victim = eventually(lambda: rule.status("gateway"))
+        rule.gateway = 1 - gateways.index(victim)
+        # Only a paused sink is sure not to raise it again before the row is mended.
+        cluster.kill(victim)
+        patiently(lambda: cluster.sql(f"ALTER SINK {rule.name} PAUSE", gateway=rule.gateway))
+        rule.put("idle", 0, 1)
+        cluster.sql(f"ALTER SINK {rule.name} RESUME", gateway=rule.gateway)
+        rule.settle(pages)
+        assert manager.firing(TROUBLE) == []
+        eventually(lambda: pages.of(alertname=TROUBLE) == ONCE)
+
+
 def test_a_view_that_falls_behind_raises_an_alert(tmp_path: Path, manager: Alertmanager, pages: Pages) -> None:
     with Cluster(tmp_path / "cluster", "--no-restart", workers=1) as cluster:
         rule = Rule(cluster, manager.url)

@@ -34,6 +34,9 @@ const TOUCH: Duration = Duration::from_secs(2);
 const ALERTS_IN_CHECK: usize = 5000;
 const ALERTS_IN_REQUEST: usize = 256;
 const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
+/// The alert about the sink is in no journal, so it must end by itself if a gateway raises it after its sink has
+/// moved. This still leaves a successor the time to raise it again.
+const TROUBLE_VALID_MS: i64 = 90_000;
 
 /// One alert as Alertmanager takes it.
 #[derive(Clone, Debug)]
@@ -66,6 +69,8 @@ struct Told {
     /// Whether Alertmanager has confirmed `is_firing`.
     is_confirmed: bool,
     due: Instant,
+    /// For how long Alertmanager keeps it firing without a repeat.
+    valid_ms: i64,
 }
 
 /// What one Alertmanager has been told.
@@ -73,6 +78,8 @@ struct Pager {
     /// By the labels that all alerts had then, and by their own. The alert about the sink has none of its own.
     told: BTreeMap<(Arc<str>, Option<Arc<str>>), Told>,
     is_new: bool,
+    /// Whether an earlier pager may have left the alert about the sink firing.
+    may_inherit_trouble: bool,
     started: Instant,
     /// The newest version known, and since when it has been.
     reached: (Moment, Instant),
@@ -109,6 +116,7 @@ impl Pager {
         Self {
             told: BTreeMap::new(),
             is_new: true,
+            may_inherit_trouble: true,
             started: Instant::now(),
             reached: (Moment::default(), Instant::now()),
             heard: (0, Instant::now()),
@@ -145,12 +153,17 @@ impl Pager {
                 }
                 self.note_firing(firing, &tag, &common, rule);
             }
+            let is_well = trouble.is_none() && !self.is_new;
             self.note_trouble(trouble, &tag, &common, sink, rule);
             let checked = Instant::now();
             if !self.is_in_touch(sinks.client.0.control.state().head(), checked) {
                 self.put_off_resolved(sinks, sink, url, checked).await;
             }
             let failure = self.send(sinks, sink, url, checked).await.err();
+            if is_well && failure.is_none() && std::mem::take(&mut self.may_inherit_trouble) {
+                self.end_inherited_trouble(sinks, sink, url, (&tag, &common))
+                    .await;
+            }
             let usual = CHECK_INTERVAL * (1 + self.told.len() / ALERTS_IN_CHECK).min(5) as u32;
             let pause = failure.as_ref().map_or(usual, |_| RETRY_INTERVAL);
             let host = Destination::host_of(url);
@@ -226,14 +239,31 @@ impl Pager {
         let (key, why) = ((tag.clone(), None), Arc::<str>::from(why.as_str()));
         if timing.is_firing(now, rule) {
             self.fire(key, &why, i64::MAX, || {
-                let mut labels = common.clone();
-                labels.insert("alertname".into(), TROUBLE_NAME.into());
-                labels.insert("sink".into(), sink.name.clone());
+                let labels = trouble_labels(common, sink);
                 let summary = format!("Alerts from the view {} may be missing: {why}", sink.view);
                 (labels, Pairs::from([("summary".into(), summary)]))
             });
         } else if let Some(told) = self.told.get_mut(&key) {
             told.set_firing(false);
+        }
+    }
+
+    /// Resolves the alert about the sink if Alertmanager has it from another pager. One that it never had would
+    /// be reported as resolved.
+    async fn end_inherited_trouble(
+        &mut self,
+        sinks: &Sinks,
+        sink: &Sink,
+        url: &str,
+        (tag, common): (&Arc<str>, &Pairs),
+    ) {
+        let (key, labels) = ((tag.clone(), None), trouble_labels(common, sink));
+        let firing = sinks.receivers.firing(sink, url, Some(TROUBLE_NAME)).await;
+        if firing.is_ok_and(|it| it.contains(&labels)) && !self.told.contains_key(&key) {
+            self.fire(key.clone(), &"".into(), i64::MAX, || {
+                (labels.clone(), Pairs::new())
+            });
+            self.told.entry(key).and_modify(|it| it.set_firing(false));
         }
     }
 
@@ -245,6 +275,7 @@ impl Pager {
         starts_ms: i64,
         describe: impl Fn() -> (Pairs, Pairs),
     ) {
+        let valid_ms = key.1.as_ref().map_or(TROUBLE_VALID_MS, |_| VALID_MS);
         let told = self.told.entry(key).or_insert_with(|| {
             let (labels, annotations) = describe();
             Told {
@@ -258,6 +289,7 @@ impl Pager {
                 is_firing: true,
                 is_confirmed: false,
                 due: Instant::now(),
+                valid_ms,
             }
         });
         told.set_firing(true);
@@ -324,6 +356,12 @@ impl Pager {
     }
 }
 
+fn trouble_labels(common: &Pairs, sink: &Sink) -> Pairs {
+    let own = [("alertname", TROUBLE_NAME), ("sink", &sink.name)];
+    let own = own.map(|(name, value)| (name.into(), value.into()));
+    common.clone().into_iter().chain(own).collect()
+}
+
 impl Told {
     fn set_firing(&mut self, is_firing: bool) {
         if std::mem::replace(&mut self.is_firing, is_firing) != is_firing {
@@ -336,7 +374,7 @@ impl Told {
         let alert = &mut self.alert;
         alert.starts_ms = alert.starts_ms.min(now_ms - 1);
         if self.is_firing || alert.ends_ms == i64::MAX {
-            alert.ends_ms = now_ms + VALID_MS;
+            alert.ends_ms = now_ms + self.valid_ms;
         }
         Alert {
             ends_ms: if self.is_firing {
