@@ -12,9 +12,20 @@ Found by an independent tester (a model).
 
 **The second fix.** New messages with old timestamps were still missed, and mostly in silence. So `CREATE` also notes each partition's last message. If the partition ends before it, or has another there, the stream begins no later than the first epoch that must be new, and the rejects say so.
 
-**What remains.** A restored partition's epochs before the noted one cannot be told from its backup's, since `CREATE` has not read them. Their messages with old timestamps are missed, with that row in the rejects. A stream of an earlier release has no noted message. One of 22415ca5 has no noted timestamp either, and uses the latest that it has copied, which no test covers.
+**The third fix.** One message could not show where the histories part, if the backup was several leader epochs older than `CREATE`. Restored brokers always begin an epoch, so `CREATE` now notes [the first and last message of every epoch](../crates/front/connectors/src/marks.rs).
+The earliest of those that is disproved gives the first new epoch. A copier checks them from the end, and stops at the first that holds, so a sound partition still costs one lookup.
 
-**Test.** `test_a_stream_that_began_at_the_end_copies_what_is_written_below_it_later`.
+Marks at doubling distances from the end would have taken about 30 lookups, however many epochs there are. But several epochs can start between two of them. Kafka has a request for an epoch's end, which its client does not offer.
+
+**Test.** `test_a_stream_that_began_at_the_end_copies_what_is_written_below_it_later` and `test_a_stream_that_began_many_epochs_after_a_backup_copies_all_that_follows_its_restore`. A property test restores made-up partitions from every point.
+
+## What remains
+
+In each case the fact was gone before it could be noted, or was never noted. Messages with old timestamps are then missed up to the first epoch that must be new, and the rejects say so if a mark is disproved or the partition has become shorter.
+
+- **The backup ends in a part that retention or compaction had removed before `CREATE`.** A message there may be the backup's or a new one, and `CREATE` saw neither. Copying it would count messages that the user asked to leave out.
+- **Compaction or retention removes the marks afterwards**, as [for any stream](bug-restored-topic.md#what-is-left).
+- **An earlier release made the stream.** It noted no marks, and marks that were taken at the upgrade could be of a history that had been restored already. One of 22415ca5 has no noted timestamp either, and uses the latest that it has copied, which no test covers.
 
 ## Behind an open transaction
 
@@ -28,4 +39,4 @@ Found by an independent tester (a model).
 
 ## The cost
 
-`CREATE` can wait or fail, and makes 63 more requests to find the timestamps. A copier makes one more when it starts. Earlier releases cannot read the new definitions.
+`CREATE` can wait or fail, and makes 63 more requests to find the timestamps, and up to about 30 for each leader epoch that a partition holds. A copier makes one more when it starts. Earlier releases cannot read the new definitions.

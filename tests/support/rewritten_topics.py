@@ -1,6 +1,7 @@
 """Relays in front of brokers, and a topic whose history is rewritten."""
 
 import json
+import shutil
 import socket
 import struct
 import threading
@@ -11,7 +12,7 @@ import pytest
 
 from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.own_topics import OneCopy
-from support.topics import COUNTS, PROGRESS, once_each
+from support.topics import COUNTS, PROGRESS
 
 
 @pytest.fixture(scope="module")
@@ -21,7 +22,18 @@ def own_kafka(tmp_path_factory):
         yield brokers
 
 
+def copy_disks(kafka, topic, source, target):
+    kafka.script("kill")
+    for broker in kafka.directory.glob("broker-*"):
+        shutil.rmtree(broker / target, ignore_errors=True)
+        shutil.copytree(broker / source, broker / target)
+    kafka.script("start")
+    topic.producer = topic.new_producer()
+
+
 def copy_a_topic_that_is_rewritten_within_an_epoch(directory, kafka, millis_later):
+    """Returns what the stream has of the numbers below 40, and the offsets at which its rejects tell of a rewrite."""
+
     def write(target, numbers, millis):
         for n in numbers:
             target.producer.produce(target.name, json.dumps({"n": n}), timestamp=millis)
@@ -44,8 +56,8 @@ def copy_a_topic_that_is_rewritten_within_an_epoch(directory, kafka, millis_late
         topic.return_to(dict(zip(topic.history(), other.history().values(), strict=False)))
         cluster.start()
         cluster.await_rows(PROGRESS, [(30, "")])
-        assert cluster.sql(COUNTS) == once_each(range(40))
-        cluster.await_rows("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'", [(10,)])
+        told = eventually(lambda: cluster.sql("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'"))
+        return cluster.sql(COUNTS), told
 
 
 class Relays(ExitStack):

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import struct
 import threading
@@ -11,12 +10,13 @@ import time
 import pytest
 from confluent_kafka import TopicCollection
 
-from support.harness import Cluster, eventually
+from support.harness import PATIENCE, Cluster, eventually
 from support.own_topics import OneCopy
 from support.rewritten_topics import (
     Relays,
     batch_headers,
     copy_a_topic_that_is_rewritten_within_an_epoch,
+    copy_disks,
     own_kafka,  # noqa: F401
 )
 from support.topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
@@ -24,24 +24,15 @@ from support.topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
 def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_backup(tmp_path, own_kafka):
     kafka = own_kafka
-
-    def copy_disks(source, target):
-        kafka.script("kill")
-        for broker in kafka.directory.glob("broker-*"):
-            shutil.rmtree(broker / target, ignore_errors=True)
-            shutil.copytree(broker / source, broker / target)
-        kafka.script("start")
-        topic.producer = topic.new_producer()
-
     with Cluster(tmp_path, workers=2) as cluster:
         topic = Topic(kafka, partitions=1)
         topic.write(range(10))
-        copy_disks("data", "backup")
+        copy_disks(kafka, topic, "data", "backup")
         topic.write(range(10, 20))
         topic.read_into(cluster)
         cluster.await_rows(COUNTS, once_each(range(20)))
         cluster.stop()
-        copy_disks("backup", "data")
+        copy_disks(kafka, topic, "backup", "data")
         topic.write(range(20, 40))
         cluster.start()
         cluster.await_rows(PROGRESS, [(30, "")])
@@ -49,7 +40,7 @@ def test_new_records_count_after_all_of_a_topics_brokers_are_restored_from_a_bac
 
         # This time the copier sleeps through it, and its consumers wake to a longer partition.
         cluster.kill("gateway-0", signal.SIGSTOP)
-        copy_disks("backup", "data")
+        copy_disks(kafka, topic, "backup", "data")
         topic.write(range(40, 100))
         cluster.kill("gateway-0", signal.SIGCONT)
         cluster.await_rows(PROGRESS, [(70, "")])
@@ -100,8 +91,33 @@ def test_a_stream_that_began_at_the_end_copies_what_is_written_below_it_later(tm
         cluster.await_rows(COUNTS, once_each(range(100, 102 + new)))
 
 
+def test_a_stream_that_began_many_epochs_after_a_backup_copies_all_that_follows_its_restore(tmp_path, own_kafka):
+    def write_with_old_timestamps(numbers):
+        for n in numbers:
+            topic.producer.produce(topic.name, json.dumps({"n": n}), timestamp=an_hour_ago)
+        assert topic.producer.flush(PATIENCE) == 0
+
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic, an_hour_ago = Topic(own_kafka, partitions=1), int(1000 * time.time()) - 3_600_000
+        topic.write(range(10))
+        for copy in ("backup", "unused", "unused"):
+            copy_disks(own_kafka, topic, "data", copy)
+            topic.write(range(10))
+        topic.read_into(cluster, ", start = 'latest'")
+        cluster.stop()
+        copy_disks(own_kafka, topic, "backup", "data")
+        write_with_old_timestamps(range(100, 160))
+        cluster.start()
+        cluster.await_rows(COUNTS, once_each(range(100, 160)))
+        cluster.crash()
+        write_with_old_timestamps([160])
+        cluster.start()
+        cluster.await_rows(COUNTS, once_each(range(100, 161)))
+
+
 def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path, own_kafka):
-    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=1)
+    found = copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=1)
+    assert found == (once_each(range(40)), [(10,)])
 
 
 def test_new_records_count_after_a_restore_that_keeps_the_epoch_and_takes_no_time(tmp_path, kafka):

@@ -503,7 +503,7 @@ fn is_held(
 
 /// Whether what was `found` at `offset` is a certain message of `epoch`. `None` if that message may
 /// have been removed by compaction or retention.
-fn holds(found: Found, epoch: i32, offset: u64, matches: impl Fn(u32) -> bool) -> Option<bool> {
+pub fn holds(found: Found, epoch: i32, offset: u64, matches: impl Fn(u32) -> bool) -> Option<bool> {
     match found {
         Found::Message(it) if it.offset == offset => {
             Some(it.epoch == epoch && matches(it.checksum))

@@ -4,8 +4,8 @@
 //! rewritten below that end, as when its brokers are restored. A message there with a later timestamp
 //! is one that `CREATE` did not see, so the stream begins at the first of those.
 //!
-//! Timestamps may be old, so `CREATE` also notes each partition's last message. If that is gone or replaced,
-//! the stream begins no later than the first leader epoch that is known to be new, and the rejects say so.
+//! Timestamps may be old, so `CREATE` also notes [marks](crate::marks). If those show a rewrite, the stream
+//! begins no later than the first leader epoch that is known to be new, and the rejects say so.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -14,19 +14,19 @@ use std::time::{Duration, Instant};
 use anyhow::Result;
 use rdkafka::consumer::Consumer;
 use rdkafka::{Offset, TopicPartitionList};
-use skewproof_query::{LastMessage, SqlError, Topic, TopicStart};
+use skewproof_query::{Mark, SqlError, Topic, TopicStart};
 
 use crate::breaks::TopicConsumer;
 use crate::describe::describe;
-use crate::history::{Found, Source};
-use crate::lookups::Lookups;
+use crate::lookups::{Known, Lookups};
+use crate::marks::{Audit, Survey};
 use crate::readers::{SEES_UNCOMMITTED, offsets_of};
 use crate::readings::Past;
 use crate::topics::{Access, BROKER_TIMEOUT};
 
-pub const CUT_BELOW_THE_START: &str = "the partition has lost messages from before the stream began: new \
-    ones below this offset are missed, if neither their timestamps nor their leader's epoch show that they \
-    are new";
+pub const CUT_BELOW_THE_START: &str = "the partition has lost messages from before the stream began: if \
+    it has new ones below this offset, they have old timestamps and no leader epoch that is known to be new, \
+    and are missed";
 /// Kafka aborts a transaction after a minute, unless its producer has asked for more.
 const LONGEST_WAIT: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(50);
@@ -56,93 +56,41 @@ pub fn end_of(access: Access, has_left: impl Fn() -> bool) -> Result<TopicStart>
         std::thread::sleep(PAUSE);
     }
     let times = times_after_all(&consumer, name, &ends)?;
-    let lasts = last_messages(access, &ends)?;
+    let marks = marks_before(access, &ends)?;
     let ends = ends.into_values().zip(times).collect();
-    Ok(TopicStart::Marked(halves(found.id), ends, lasts))
+    Ok(TopicStart::Marked(halves(found.id), ends, marks))
 }
 
-/// The message just before each of these ends, or before a transaction's marker that is there.
-fn last_messages(access: Access, ends: &BTreeMap<i32, u64>) -> Result<Vec<LastMessage>> {
-    let (mut lookups, mut lasts) = (Lookups::new(access), BTreeMap::new());
+/// The marks of each partition, below these ends.
+fn marks_before(access: Access, ends: &BTreeMap<i32, u64>) -> Result<Vec<Mark>> {
+    let mut lookups = Lookups::new(access);
     let held = lookups.all_held(&Vec::from_iter(ends.keys().copied()))?;
-    for back in [1, 2] {
-        let wanted = ends.iter().filter_map(|(at, end)| {
-            let offset = end.checked_sub(back).filter(|it| held[at].contains(it))?;
-            (!lasts.contains_key(at)).then_some((*at, offset))
-        });
-        for (partition, known) in lookups.together(wanted.collect())? {
-            if let Some(Found::Message(it)) = known.into_values().next()
-                && it.offset < ends[&partition]
-            {
-                let last = LastMessage {
-                    partition,
-                    offset: it.offset,
-                    epoch: it.epoch,
-                    checksum: it.checksum,
-                };
-                lasts.insert(partition, last);
-            }
-        }
-    }
-    Ok(lasts.into_values().collect())
+    let survey = |(at, end): (&i32, &u64)| (*at, Survey::new(held[at].start..*end));
+    let mut surveys = BTreeMap::from_iter(ends.iter().map(survey));
+    lookups.in_step(&mut surveys, Survey::wanted, Survey::note)?;
+    Ok(Vec::from_iter(
+        surveys.iter().flat_map(|(at, it)| it.marks(*at)),
+    ))
 }
 
-/// For each partition that proves not to have the message which `CREATE` saw last, an offset from which
-/// all its messages are new.
+/// For each partition that proves to lack one of its marks, an offset from which all its messages are new.
 fn rewritten_from(
     lookups: &mut Lookups,
-    lasts: &[LastMessage],
+    marks: &[Mark],
     held: &BTreeMap<i32, Range<u64>>,
 ) -> Result<BTreeMap<i32, u64>> {
-    let is_untrimmed = |it: &&LastMessage| {
-        held.get(&it.partition)
-            .is_some_and(|held| held.start <= it.offset)
-    };
-    let lasts = Vec::from_iter(lasts.iter().filter(is_untrimmed));
-    let within = lasts
-        .iter()
-        .filter(|it| it.offset < held[&it.partition].end);
-    let mut known = lookups.together(within.map(|it| (it.partition, it.offset)).collect())?;
+    let partitions = marks.chunk_by(|a, b| a.partition == b.partition);
+    let mut audits = BTreeMap::from_iter(partitions.filter_map(|own| {
+        let at = own[0].partition;
+        Some((at, Audit::new(own, held.get(&at)?.clone())))
+    }));
+    lookups.in_step(&mut audits, Audit::wanted, Audit::note)?;
     let mut starts = BTreeMap::new();
-    for last in lasts {
-        let at = last.partition;
-        let source = &mut lookups.of(at, known.remove(&at).unwrap_or_default());
-        let is_replaced = match source.at(last.offset)? {
-            Found::Message(it) if it.offset == last.offset => {
-                if (it.epoch, it.checksum) == (last.epoch, last.checksum) {
-                    continue;
-                }
-                it.epoch == last.epoch
-            }
-            Found::End => false,
-            _ => continue,
-        };
-        let mut start = first_of_epoch(source, last.epoch + 1, held[&at].clone())?;
-        if is_replaced {
-            // Restored brokers use an epoch again, but only after the earlier ones of their backup.
-            let reused = first_of_epoch(source, last.epoch, held[&at].clone())?;
-            start = if reused > held[&at].start {
-                reused
-            } else {
-                start
-            };
-        }
-        starts.insert(at, start);
+    for (at, audit) in audits {
+        let start = audit.new_from(&mut lookups.of(at, Known::new()))?;
+        starts.extend(start.map(|it| (at, it)));
     }
     Ok(starts)
-}
-
-/// The first of these offsets from which no message is of an earlier epoch.
-fn first_of_epoch(source: &mut impl Source, epoch: i32, mut offsets: Range<u64>) -> Result<u64> {
-    while !offsets.is_empty() {
-        let middle = offsets.start.midpoint(offsets.end);
-        match source.at(middle)? {
-            Found::Message(it) if it.epoch < epoch => offsets.start = middle + 1,
-            Found::Deleted => offsets.start = middle + 1,
-            _ => offsets.end = middle,
-        }
-    }
-    Ok(offsets.end)
 }
 
 /// For each partition, the least timestamp that is later than all before its end.
@@ -204,8 +152,8 @@ pub fn keep_wanted(
 ) -> Result<Vec<i32>> {
     let (mut firsts, mut times, mut cut) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
     let rewritten = match &topic.start {
-        TopicStart::Marked(of, _, lasts) if *of == halves(id) => {
-            rewritten_from(lookups, lasts, held)?
+        TopicStart::Marked(of, _, marks) if *of == halves(id) => {
+            rewritten_from(lookups, marks, held)?
         }
         _ => BTreeMap::new(),
     };

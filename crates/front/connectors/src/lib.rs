@@ -25,6 +25,7 @@ mod lanes;
 mod latest;
 mod lookups;
 mod lsn;
+mod marks;
 mod merge;
 mod message;
 mod origins;

@@ -64,6 +64,29 @@ impl<'a> Lookups<'a> {
         in_rounds(offsets, |missing| self.round(missing))
     }
 
+    /// Runs a search in each of many partitions at once, until none wants another offset.
+    pub fn in_step<S>(
+        &mut self,
+        searches: &mut BTreeMap<i32, S>,
+        wanted: impl Fn(&S) -> Option<u64>,
+        note: impl Fn(&mut S, Found),
+    ) -> Result<()> {
+        loop {
+            let offsets = searches
+                .iter()
+                .filter_map(|(at, it)| Some((*at, wanted(it)?)));
+            let offsets = BTreeMap::from_iter(offsets);
+            if offsets.is_empty() {
+                return Ok(());
+            }
+            let mut known = self.together(offsets.clone())?;
+            for (at, offset) in offsets {
+                let found = (self.of(at, known.remove(&at).unwrap_or_default())).at(offset)?;
+                searches.entry(at).and_modify(|it| note(it, found));
+            }
+        }
+    }
+
     /// Asks once for all of these, and gives the answers of [`Readers::first_messages`].
     fn round(&mut self, offsets: &BTreeMap<i32, u64>) -> Result<Answers> {
         self.readers()?.first_messages(offsets).or_else(|_| {

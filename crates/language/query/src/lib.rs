@@ -59,7 +59,7 @@ pub use spelling::{Decimals, MessageKey, Spelling};
 pub use stream::Stream;
 pub use table::{DELETED, ROW_ID, Table, WITH_ROW_ID};
 pub use template::is_liftable;
-pub use topic::{ChangeFormat, LastMessage, ORIGINS_SUFFIX, Topic, TopicEncoding, TopicStart};
+pub use topic::{ChangeFormat, Mark, ORIGINS_SUFFIX, Topic, TopicEncoding, TopicStart};
 pub use union::{Branch, Input};
 pub use view::{
     Aggregate, Alias, Argument, Function, Lowered, OfValues, Semantics, Shape, Variable,

@@ -72,13 +72,13 @@ pub enum TopicStart {
     Offsets([u64; 2], Vec<u64>),
     /// The same, each with a timestamp that is later than those of all the messages before it.
     Ends([u64; 2], Vec<(u64, u64)>),
-    /// The same, with the last message of each partition that had one.
-    Marked([u64; 2], Vec<(u64, u64)>, Vec<LastMessage>),
+    /// The same, with the first and last message of each leader epoch, by partition and offset.
+    Marked([u64; 2], Vec<(u64, u64)>, Vec<Mark>),
 }
 
-/// A message at the end of a partition, which shows later whether that has been rewritten.
+/// A message from before a stream began, which shows later whether its partition has been rewritten.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct LastMessage {
+pub struct Mark {
     /// Its partition.
     pub partition: i32,
     /// Its offset.
