@@ -45,7 +45,27 @@ Two cases cannot be mended:
 - **The newcomer leaves first.** The topic then says: insert A, insert B, delete B. So does that of a source which was truncated between the insertions, and has no row where this one has A. The deletion is rejected, and its reject asks for the row to be compared.
 - **The topic is compacted.** The older row's tombstone is the key's last message, so Kafka drops the newcomer. What is left is what any deleted row leaves. A table that has seen the key shared keeps its row, and its reject says that the topic will lose it.
 
-A table with a version column of its source's own keeps no origin for its rows, and a flattened row does not say when it was committed. There only an update of a key is compared with its row.
+## Rows that cannot be counted
+
+The count needs an origin for the first row, and each change's transaction and LSN. Three kinds of table lacked one of those, and lost the newcomer with no word.
+[The same stories](../crates/front/connectors/src/origins/tests/shared_keys.rs) now run on each.
+
+| The table | Now |
+|---|---|
+| has a row that an earlier release copied | An insertion looks its key up, and a row that it finds counts as one. If the upgrade falls between the insertion and the deletion, the last messages are read back, and the deletion is compared with the row. |
+| gets flattened rows with `__op`, `__source_ts_ms` and `__lsn` | They are counted as whole events are. |
+| gets other flattened rows, or events of another database | A put that may be an insertion, and finds a row, marks the key. The next deletions are compared with the row, and spare it if they differ. A rejected update clears the mark, which is what comparing every deletion had lacked. |
+| has a version column of its source's own | A newcomer with a higher version always stayed. Any other is now reported. |
+
+A table of an earlier release, or with such a version column, now reads a row for each insertion. That was not timed.
+A marked row that a statement has changed since is spared too, and its deletion is in the rejects.
+
+Two cases cannot be mended:
+
+- **Flattened rows that nothing tells apart**, because they are equal or the deletion is only a tombstone. *Insert, insert, delete* is also what an ordinary key gives when Debezium repeats the insertion, and that source has no row.
+  With `__op` the rejects report the deletion. Without it the messages are those of any row that is updated and then deleted, so there is nothing to suspect.
+- **A newcomer with no higher version.** The table's definition says that the highest version wins in any order, and gateways copy its partitions on that word. Applying the newcomer would also apply every late record that the column is there to stop.
+  The same loss needs no deferrable key: a key that is deleted and inserted again with its counter back at 1 met it too, in silence. So each such insertion is reported. A copier remembers the last 131,072, so as not to report Debezium's repeats.
 
 ## A second snapshot
 

@@ -17,7 +17,7 @@ A tester who had not adapted them found the copies as strict as the originals.
 | A Python producer with two gateways stopped for good after one slowly rejected batch. | A hedge that had been answered still counted as unanswered. | Fixed in a324826a. |
 | Three more kinds of view kept a skipped record. | See [its page](bug-skipped-record-stays.md). | Fixed. |
 | Debezium repeated a half-sent swap of ordinary keys, and a deleted row stayed. | The check for deferrable keys took the repeat for a second row with that key. | See [Debezium's stand-ins](bug-debezium-stand-ins.md). |
-| With real Debezium and kills, a table with a deferrable key had seven wrong rows. | Not found. Of three more runs, two had none, and one had a row whose event Debezium seems never to have sent. | Open. |
+| With real Debezium and kills, a table with a deferrable key had seven wrong rows. | Not the key. A killed Connect took [a second snapshot](bug-debezium-stand-ins.md#a-second-snapshot), and never sent those deletions. That was traced in a rerun. | A known issue, which the rejects report. |
 | The simulator's fresh seeds had been replaced by fixed ones. | A wish for a suite that never refuses an innocent change. | Undone in c012b3bf. |
 
 ## What held

@@ -39,3 +39,13 @@ def check_altering(cluster: Cluster, rounds: int) -> None:
     cluster.await_rows(records, [(rounds * (KEYS + 1) + KEYS,)])
     cluster.await_rows("SELECT error LIKE '%earlier release%' FROM followed_rejected", [(True,)])
     check(cluster, rounds)
+
+
+def check_sharing(cluster: Cluster, kafka: Kafka, rounds: int) -> None:
+    """A row arrives at a deferrable key before the one that the release copied leaves it."""
+    key, source = rounds % KEYS, {"connector": "postgresql", "ts_ms": 1}
+    for lsn, (op, part) in enumerate([("c", "after"), ("d", "before")]):
+        event = json.dumps({"op": op, part: {"id": key, "round": -1}, "source": {**source, "lsn": lsn}})
+        Topic(kafka, 1, name="changes").write([event], key=lambda _: json.dumps({"id": key}))
+    cluster.await_rows("SELECT count(*) FROM followed_rejected WHERE strpos(error, 'seems to be another') > 0", [(1,)])
+    cluster.await_rows(f"SELECT round FROM followed WHERE id = {key}", [(-1,)])

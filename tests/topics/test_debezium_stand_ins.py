@@ -73,6 +73,27 @@ def test_the_deletion_of_a_row_spares_another_that_has_taken_its_deferrable_key(
     table.await_rejects("seems to be another")
 
 
+@pytest.mark.parametrize("fields", [[], ["__op"], ["__op", "__source_ts_ms", "__lsn"]], ids=["bare", "op", "placed"])
+def test_a_flattened_deletion_spares_the_row_that_has_taken_its_key(cluster: Cluster, kafka: Kafka, fields: list[str]) -> None:
+    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
+    for lsn, (op, value) in enumerate([("c", "a"), ("c", "b"), ("d", "a")], 1):
+        added = {"__op": op, "__source_ts_ms": 1, "__lsn": lsn}
+        row = {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), **{it: added[it] for it in fields}}
+        table.topic.write([json.dumps(row), *[None] * (op == "d")], key=lambda _: '{"id": 1}')
+        assert table.after() == [(1, "a" if lsn == 1 else "b")]
+    table.await_rejects("seems to be another")
+
+
+@pytest.mark.parametrize("is_deleted_first", [False, True])
+def test_an_insertion_that_its_version_makes_lose_is_reported(cluster: Cluster, kafka: Kafka, is_deleted_first: bool) -> None:
+    table = Followed(cluster, kafka, "INT", ", version_column = 'v'")
+    events: list[Event] = [("c", {"id": 1, "v": 1}, 2), ("d", {"id": 1, "v": 2}, 3)]
+    table.after(("c", {"id": 1, "v": 2}, 1))
+    for event in reversed(events) if is_deleted_first else events:
+        table.after(event)
+    table.await_rejects("no higher")
+
+
 def test_a_key_that_is_inserted_again_after_a_truncation_is_reported(cluster: Cluster, kafka: Kafka) -> None:
     table = Followed(cluster, kafka, "TEXT")
     table.after(("c", {"id": 1, "v": "a"}, 1))

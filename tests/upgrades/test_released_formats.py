@@ -49,6 +49,12 @@ def test_it_opens_whole_and_carries_on(name, tmp_path):
             stored_work.check(cluster.start(), rounds, more)
 
 
+def test_a_deferrable_key_is_shared_with_a_row_that_a_release_copied(tmp_path):
+    with unpacked("26-kafka", tmp_path) as stored, stored.cluster as cluster:
+        stored_topics.check(cluster, stored.facts.rounds)
+        stored_topics.check_sharing(cluster, stored.kafka, stored.facts.rounds)
+
+
 def test_frozen_rows_open_whole_and_carry_on(tmp_path):
     with unpacked("26-frozen", tmp_path) as stored, stored.cluster as cluster:
         rounds = stored.facts.rounds

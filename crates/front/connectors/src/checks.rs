@@ -19,6 +19,9 @@ const TOO_OLD: &str = "the deletion's version is lower than its row's, so the ro
 const LSN_TOO_LOW: &str = "the change's LSN is not above the version of its row, or of that row's \
     deletion, so it is not applied; unless the event is a repeat, have Debezium take a new snapshot \
     into a table without version_column";
+const OUTRANKED: &str = "the source has inserted this key with a version that is no higher than it has had, \
+    so the row may be missing here, now or after its key's next deletion; unless the event is a repeat, give \
+    the row a higher version, or make the table without version_column";
 
 struct Change<'a> {
     message: &'a mut Message,
@@ -41,7 +44,8 @@ impl<'a> Checks<'a> {
     /// `None` if no message has to be checked.
     pub fn among(messages: Vec<&'a mut Message>, stream: &Stream) -> Result<Option<Self>> {
         let has_moves = messages.iter().any(|it| it.has_moved);
-        let is_needed = || has_moves || messages.iter().any(|it| it.doubts.any());
+        let has_doubts = |it: &&mut Message| it.doubts.any() || it.doubts.is_outranked;
+        let is_needed = || has_moves || messages.iter().any(has_doubts);
         let Some(table) = stream.table.as_ref().filter(|_| is_needed()) else {
             return Ok(None);
         };
@@ -75,9 +79,15 @@ impl<'a> Checks<'a> {
         Vec::from_iter(BTreeSet::from_iter(doubtful.map(|it| &it.key)))
     }
 
-    /// `rows` must have [`Self::columns`] after all that came before these messages. Returns whether any
-    /// was rejected or passed over.
-    pub fn judge(mut self, mut rows: Rows, stream: &Stream) -> bool {
+    /// The keys whose saved versions [`Self::judge`] needs.
+    pub fn inserted_keys(&self) -> Vec<&Row> {
+        let inserted = (self.changes.iter()).filter(|it| it.message.doubts.is_outranked);
+        Vec::from_iter(BTreeSet::from_iter(inserted.map(|it| &it.key)))
+    }
+
+    /// `rows` must have [`Self::columns`] after all that came before these messages, and `versions` that
+    /// column alone, for deletions too. Returns whether any was rejected, reported or passed over.
+    pub fn judge(mut self, mut rows: Rows, versions: Rows, stream: &Stream) -> bool {
         let version = stream.table.as_ref().and_then(|it| it.version);
         let version = version.and_then(|at| self.columns.binary_search(&at).ok());
         let (has_lsn, count) = (stream.lsn_version().is_some(), self.changes.len());
@@ -122,7 +132,22 @@ impl<'a> Checks<'a> {
         if self.has_moves && version.is_none() {
             self.skip_the_superseded();
         }
-        self.changes.len() < count
+        let is_reported = version.is_some_and(|at| self.report_the_outranked(versions, at));
+        is_reported || self.changes.len() < count
+    }
+
+    /// Gives a notice to each insertion that does not outrank all that its key has had. Says if there was one.
+    fn report_the_outranked(&mut self, mut highest: Rows, version: usize) -> bool {
+        let mut is_reported = false;
+        for change in &mut self.changes {
+            let (own, known) = (&change.values[version], highest.get(&change.key));
+            if known.is_none_or(|it| it[0] < *own) {
+                highest.insert(change.key.clone(), vec![own.clone()]);
+            } else if change.message.doubts.is_outranked {
+                (change.message.notice, is_reported) = (Some(OUTRANKED), true);
+            }
+        }
+        is_reported
     }
 
     /// Keeps only each key's last change, since an entry holds one partition's records after another's.

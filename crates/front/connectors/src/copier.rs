@@ -414,6 +414,12 @@ impl Copier {
                 self.until_shown(topic).await?;
                 ledger.forget();
             }
+            // A row that another gateway has just copied then has its origin.
+            let arrivals = messages
+                .iter_mut()
+                .filter_map(|it| it.arrival.as_deref_mut());
+            let arrivals = arrivals.filter(|it| ledger.may_find_row(it)).collect();
+            rows::note_existing(&self.client, &self.stream, arrivals).await?;
             let keys = ledger.unknown_among(&messages);
             let found = rows::origins(&self.client, origins, &keys).await?;
             ledger.learn(keys.into_iter().zip(found));
@@ -447,13 +453,15 @@ impl Copier {
         let Some(checks) = Checks::among(gathering.messages(), &self.stream)? else {
             return Ok(true);
         };
-        let (keys, mut rows) = (checks.keys(), rows::Rows::new());
-        if !keys.is_empty() {
-            self.runtime.block_on(self.until_shown(topic))?;
-            let found = rows::look_up(&self.client, &self.stream, &keys, &checks.columns);
-            rows = self.runtime.block_on(found)?;
-        }
-        if !checks.judge(rows, &self.stream) {
+        let (keys, inserted) = (checks.keys(), checks.inserted_keys());
+        let (rows, versions) = self.runtime.block_on(async {
+            if !(keys.is_empty() && inserted.is_empty()) {
+                self.until_shown(topic).await?;
+            }
+            let rows = rows::look_up(&self.client, &self.stream, &keys, &checks.columns);
+            futures::try_join!(rows, rows::versions(&self.client, &self.stream, &inserted))
+        })?;
+        if !checks.judge(rows, versions, &self.stream) {
             return Ok(true);
         }
         let saved = self.progress(topic)?;

@@ -8,7 +8,7 @@ use futures::future::try_join_all;
 use skewproof_gateway::Client;
 use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
 
-use crate::origins::{KeyHash, Origin};
+use crate::origins::{Arrival, KeyHash, Origin};
 
 /// Some columns of each key that has a row.
 pub type Rows = BTreeMap<Row, Row>;
@@ -43,6 +43,23 @@ pub async fn look_up(
 /// Those of these keys that have rows.
 pub async fn existing(client: &Client, stream: &Stream, keys: &[&Row]) -> Result<Rows> {
     look_up_in(client, &view_of(client, stream)?, keys, &[]).await
+}
+
+/// Tells each of these changes whether it [finds a row](Arrival::finds_row).
+pub async fn note_existing(client: &Client, stream: &Stream, all: Vec<&mut Arrival>) -> Result<()> {
+    let keys = Vec::from_iter(all.iter().filter_map(|it| Some(&it.key.as_ref()?.1)));
+    let rows = existing(client, stream, &keys).await?;
+    for it in all {
+        it.finds_row = it.key.as_ref().is_some_and(|it| rows.contains_key(&it.1));
+    }
+    Ok(())
+}
+
+/// The versions of these keys' rows, or of their remembered deletions.
+pub async fn versions(client: &Client, stream: &Stream, keys: &[&Row]) -> Result<Rows> {
+    let version = stream.table.as_ref().and_then(|it| it.version);
+    let view = view_of(client, stream)?.with_deletions();
+    look_up_in(client, &view, keys, version.as_slice()).await
 }
 
 /// The origin of each of these keys, in their order.

@@ -91,7 +91,9 @@ impl Sequence {
         let mut it = self.arrival(place, fetched, self.changes.key_of(values));
         (it.origin.times.source, it.origin.lsn) = (change.source_time, change.lsn);
         (it.is_insertion, it.step) = (change.is_insertion, change.step);
-        it.is_of_snapshot = change.is_of_snapshot;
+        (it.is_of_snapshot, it.adds_row) = (change.is_of_snapshot, change.adds_row);
+        it.may_share_key = change.may_share_key;
+        it.old_row.clone_from(&change.old_row);
         if self.changes.is_deletion(change) {
             (it.origin.effect, it.slots_needed) = (Effect::Deletion, 0);
         } else if it.is_old {
@@ -133,6 +135,10 @@ impl Sequence {
             is_insertion: false,
             is_of_snapshot: false,
             step: None,
+            adds_row: Some(false),
+            may_share_key: false,
+            old_row: Vec::new(),
+            finds_row: false,
             slots_needed: slots,
             absent: Vec::new(),
             reused_slot: None,

@@ -31,13 +31,15 @@ const PLACEHOLDER_BYTES: &[u8] = b"__debezium_unavailable_value";
 pub struct Doubts {
     /// Whether it may wrongly lose to its row.
     pub version: bool,
+    /// Whether it inserts a row, whose version may be no higher than its key has had.
+    pub is_outranked: bool,
     /// The columns whose null may stand for the array that its row holds.
     pub nulls: Vec<usize>,
     /// Present if its key may have changed, or be made up.
     pub identity: Option<Identity>,
     /// The columns that it has no field for, if it has been applied before or is Debezium's.
     pub absent: Vec<usize>,
-    /// Some values of the row that leaves, if it is the first half of an update of a key in PostgreSQL.
+    /// Some values of the row that leaves, if another row may have taken its key.
     pub old_row: Vec<(usize, Value)>,
     /// How many slots the table had when it was applied, if it comes again only to fill later ones.
     pub applied_slots: Option<usize>,

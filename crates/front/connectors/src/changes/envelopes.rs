@@ -166,15 +166,24 @@ impl<'a> Event<'a> {
         (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
     }
 
+    /// Whether it says what was done, as a flattened row does only with `__op`.
+    fn has_op(&self) -> bool {
+        self.writer == Writer::Debezium
+            && (self.source.is_some() || self.row.contains_key(FLATTENED_OP))
+    }
+
     /// Some connectors give a snapshot's rows the time 0, which is none.
     pub fn source_time(&self) -> Option<SourceTime> {
         #[derive(serde::Deserialize)]
         struct Source {
             ts_ms: u64,
         }
-        let millis = serde_json::from_str::<Source>(self.source?.get())
-            .ok()?
-            .ts_ms;
+        let millis = match self.source {
+            Some(source) => serde_json::from_str::<Source>(source.get()).ok()?.ts_ms,
+            // `__ts_ms` is the connector's time.
+            None if self.has_op() => self.row.get("__source_ts_ms")?.get().parse().ok()?,
+            None => return None,
+        };
         let is_snapshot = self.op == Op::Read;
         (millis > 0).then_some(SourceTime {
             millis,
@@ -197,12 +206,37 @@ impl<'a> Event<'a> {
             ts_ms: u64,
             lsn: u64,
         }
-        let source = serde_json::from_str::<Source>(self.source?.get()).ok()?;
-        (source.connector == "postgresql" && self.op != Op::Read).then_some(Step {
-            millis: source.ts_ms,
-            lsn: source.lsn,
+        let (millis, lsn) = match self.source {
+            Some(source) => {
+                let source = serde_json::from_str::<Source>(source.get()).ok();
+                source
+                    .filter(|it| it.connector == "postgresql")
+                    .map(|it| (it.ts_ms, it.lsn))?
+            }
+            // Only PostgreSQL's connector has a number of that name.
+            None => (
+                self.source_time()?.millis,
+                self.source_field("lsn")?.parse().ok()?,
+            ),
+        };
+        (self.op != Op::Read).then_some(Step {
+            millis,
+            lsn,
             adds_row: self.op == Op::Insert,
         })
+    }
+
+    /// Whether it gives its key a row that the source did not have. `None` if it does not say.
+    pub fn adds_row(&self) -> Option<bool> {
+        (self.op != Op::Put || self.writer != Writer::Debezium).then_some(self.op == Op::Insert)
+    }
+
+    /// Whether its source always sends whole rows, and has no deferrable keys.
+    pub fn is_of_simple_source(&self) -> bool {
+        let connector = self
+            .source_field("connector")
+            .map(|it| it.trim_matches('"'));
+        matches!(connector, Some("mysql" | "mariadb" | "sqlserver"))
     }
 
     pub fn is_of_postgresql(&self) -> bool {

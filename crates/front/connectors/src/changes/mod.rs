@@ -33,7 +33,7 @@ use std::collections::BTreeSet;
 use std::ffi::CStr;
 use std::sync::Arc;
 
-use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type};
+use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type, Value};
 
 pub use self::doubts::{ANOTHER_ROW, Doubts};
 use self::envelopes::{Event, Object, Op, Unwrapped};
@@ -73,6 +73,12 @@ pub struct Change<'a> {
     /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
     pub is_of_snapshot: bool,
     pub step: Option<crate::origins::Step>,
+    /// Whether it adds a row to its source. `None` if it may, or may update one.
+    pub adds_row: Option<bool>,
+    /// Whether it has no step, although its source may have deferrable keys.
+    pub may_share_key: bool,
+    /// Some values of the row that Debezium deletes, by column, unless it may have made them up.
+    pub old_row: Vec<(usize, Value)>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -153,11 +159,16 @@ impl Changes {
             true => format!("a row is missing under its new key: {why}"),
             false => why,
         };
+        let step = event.step();
         Ok(Some(Change {
             source_time: event.source_time(),
             is_insertion: event.op == Op::Insert && !updates_key,
             is_of_snapshot: event.is_of_snapshot(),
-            step: event.step(),
+            step,
+            adds_row: event.adds_row(),
+            may_share_key: step.is_none()
+                && event.writer == Writer::Debezium
+                && !event.is_of_simple_source(),
             ..self
                 .read(&event, schema, raw.key, updates_key)
                 .map_err(with_its_effect)?
@@ -227,8 +238,12 @@ impl Changes {
                 doubts.identity = self.wider_identity(key);
             }
         }
-        if updates_key && is_deletion && event.is_of_postgresql() {
-            doubts.old_row = self.old_row(event, &fields);
+        let mut old_row = Vec::new();
+        if is_deletion && event.writer == Writer::Debezium {
+            old_row = self.old_row(event, &fields);
+        }
+        if updates_key && event.is_of_postgresql() {
+            doubts.old_row.clone_from(&old_row);
         }
         if !is_deletion {
             doubts.absent = self.absent_columns(event, &values);
@@ -240,7 +255,10 @@ impl Changes {
         match doubts.nulls.first() {
             // Its row is the one that has just been deleted, so nothing can settle them.
             Some(&at) if updates_key => Err(doubts::unclear_null(&table.columns[at].name)),
-            _ => self.finish(values, is_deletion, doubts),
+            _ => Ok(Change {
+                old_row,
+                ..self.finish(values, is_deletion, doubts)?
+            }),
         }
     }
 
@@ -314,14 +332,9 @@ impl Changes {
 
     /// Whether an event's source sends whole rows. Of Debezium's sources, only PostgreSQL and its kin may not.
     fn has_whole_rows(&self, event: &Event) -> bool {
-        let connector = || {
-            event
-                .source_field("connector")
-                .map(|it| it.trim_matches('"'))
-        };
         self.topic().spelling.has_whole_rows
             || event.before.is_some()
-            || matches!(connector(), Some("mysql" | "mariadb" | "sqlserver"))
+            || event.is_of_simple_source()
     }
 
     fn reader(&self, writer: Writer) -> Reader<'_> {
@@ -354,6 +367,9 @@ impl Changes {
             is_insertion: false,
             is_of_snapshot: false,
             step: None,
+            adds_row: Some(false),
+            may_share_key: false,
+            old_row: Vec::new(),
             values,
             doubts,
         })

@@ -1,6 +1,6 @@
 //! Judges a table's changes by the origins of their keys, and records the new ones. No I/O.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use skewproof_input::{Producer, Progress};
 use skewproof_query::{Row, Stream, Topic};
@@ -25,6 +25,9 @@ const HAD_NO_KEY: &str = "this change is not applied, nor are later ones whose k
 const INSERTED_TWICE: &str = "the source has inserted a key that has a row here, as it may again; unless \
     that row's deletion was rejected, the source was truncated, or two rows had a deferrable key, so \
     compare the table with its source";
+const INSERTED_AND_DELETED: &str = "a row leaves a key that the source has inserted twice, as may happen \
+    again; unless Debezium was repeating itself, another row may still have that key, so compare the table \
+    with its source, and send whole events";
 const NEW_SNAPSHOT: &str = "Debezium has taken another snapshot; if it had lost its place, as when Connect \
     is killed before it has saved an offset, it never sends the deletions that it missed, so compare the \
     table with its source, or make it again from a snapshot in a new topic";
@@ -46,12 +49,15 @@ pub struct Ledger {
     /// Whether the source's versions order the changes.
     has_own_version: bool,
     may_keys_move: bool,
+    has_all_origins: bool,
     reading: u16,
     redeclared: u16,
     past: Past,
     known: HashMap<KeyHash, Option<Origin>>,
     /// Stand-ins for the origins that an earlier release did not record.
     recalled: HashMap<KeyHash, Origin>,
+    /// If the source's versions order the changes, the last insertions, by which it knows their repeats.
+    insertions: HashSet<(KeyHash, u64, Option<u64>)>,
     /// The notices that the rejects have had, by partition.
     voiced: BTreeSet<(i32, &'static str)>,
     /// The partitions in which it has met a change that was no snapshot's row.
@@ -73,11 +79,13 @@ impl Ledger {
         Self {
             has_own_version: table.table.as_ref().and_then(|it| it.version) != table.lsn_version(),
             may_keys_move: !topic.spelling.has_fixed_keys,
+            has_all_origins: topic.has_all_origins,
             reading: topic.rereads,
             redeclared: topic.redeclared,
             past: Past::new(id, saved, remembered),
             known: HashMap::new(),
             recalled: HashMap::new(),
+            insertions: HashSet::new(),
             voiced: BTreeSet::new(),
             streaming: BTreeSet::new(),
             last_revision: 0,
@@ -94,6 +102,11 @@ impl Ledger {
     /// Call it only once reads show all that it has recorded.
     pub fn forget(&mut self) {
         self.known.clear();
+    }
+
+    /// Whether it must be told if a message [finds a row](Arrival::finds_row), before it learns its origin.
+    pub fn may_find_row(&self, it: &Arrival) -> bool {
+        !(self.has_all_origins || self.has_own_version || it.is_old) && it.adds_row != Some(false)
     }
 
     /// The keys whose origins it must [learn](Self::learn) before it judges these messages.
@@ -136,7 +149,9 @@ impl Ledger {
             if let Some(key) = new.hash() {
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
-                let old = old.or_else(recalled);
+                let recalled = recalled().filter(|_| old.is_none());
+                let old = old.or(recalled);
+                let is_compared = self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
                 let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
                 let is_of_new_snapshot = self.is_of_new_snapshot(&new, old.as_ref());
                 let notice = notice.or(is_of_new_snapshot.then_some(NEW_SNAPSHOT));
@@ -150,13 +165,60 @@ impl Ledger {
                 if let Some(old) = old.filter(|it| new.is_spared && it.has_row()) {
                     expected.insert(key, new.spared(&old));
                 }
+                if let Some(old) = old.filter(|it| message.is_bad() && new.outdates(it)) {
+                    expected.insert(key, old.outdated());
+                }
                 if !(message.is_bad() || message.is_passed_over || self.has_own_version) {
                     message.has_moved = old.is_some_and(|it| !it.is_in_partition_of(&new.origin));
-                    expected.insert(key, new.applied_to(old.as_ref()));
+                    let mut applied = new.applied_to(old.as_ref());
+                    // Its row may yet be spared.
+                    if let Some(old) = old.filter(|_| is_compared && new.step.is_none()) {
+                        (applied.effect, applied.sharing) =
+                            (Effect::Put, old.sharing.after_sparing());
+                    }
+                    expected.insert(key, applied);
                 }
             }
             message.arrival = Some(new);
         }
+    }
+
+    /// Sets the doubts of a change whose key may be shared by rows that no origin has counted. `recalled` is
+    /// `old` if an earlier release copied that. Returns whether it is a deletion that must be compared with its row.
+    fn suspect_sharing(
+        &mut self,
+        message: &mut Message,
+        new: &mut Arrival,
+        old: Option<&Origin>,
+        recalled: Option<Origin>,
+    ) -> bool {
+        if self.has_own_version {
+            message.doubts.is_outranked =
+                new.adds_row == Some(true) && self.is_first_insertion(new);
+            return false;
+        }
+        if let Some(recalled) = &recalled {
+            new.finds_row &= new.applied_to(Some(recalled)).sharing.others.is_some();
+        }
+        let is_suspected = match new.step {
+            Some(step) => recalled.is_some_and(|it| it.has_row() && step.is_in_transaction_of(&it)),
+            None => old.is_some_and(|it| it.sharing.is_suspected()),
+        };
+        let is_compared = is_suspected && !new.is_old && new.origin.effect == Effect::Deletion;
+        if is_compared {
+            message.doubts.old_row = std::mem::take(&mut new.old_row);
+        }
+        is_compared
+    }
+
+    /// Whether an insertion is not known to be one that Debezium repeats.
+    fn is_first_insertion(&mut self, new: &Arrival) -> bool {
+        if self.insertions.len() > MOST_KNOWN {
+            self.insertions.clear();
+        }
+        let (made, lsn) = (new.origin.times.source, new.step.map(|it| it.lsn));
+        let identity = new.hash().zip(made).map(|(key, it)| (key, it.millis, lsn));
+        !new.is_old && identity.is_none_or(|it| self.insertions.insert(it))
     }
 
     /// Whether a snapshot's row comes after an earlier state of its key, or after changes in its partition.
@@ -213,11 +275,15 @@ impl Ledger {
             Verdict::Apply | Verdict::Repeat if new.reused_slot.is_some_and(predates) => {
                 (Verdict::PassOver, Some(REUSED_NAME))
             }
+            Verdict::Repeat if is_spared => (Verdict::PassOver, None),
             Verdict::Apply if is_spared || old.is_some_and(|it| new.leaves_a_row(it)) => {
                 (Verdict::Reject(ANOTHER_ROW.into()), None)
             }
             Verdict::Apply if old.is_some_and(|it| is_inserted_twice(new, it)) => {
                 (verdict, Some(INSERTED_TWICE))
+            }
+            Verdict::Apply if old.is_some_and(|it| may_leave_a_row(new, it)) => {
+                (verdict, Some(INSERTED_AND_DELETED))
             }
             _ => (verdict, notice),
         }
@@ -330,12 +396,15 @@ impl Ledger {
             (true, _) if is_deletion && new.is_old => it.effect = Effect::KeptDeletion,
             (true, _) => {}
             (false, Some(old)) if new.is_spared && old.has_row() => it = new.spared(&old),
+            // An earlier release copied the row that stays.
+            (false, None) if new.is_spared => it.effect = Effect::SparedPut,
             (false, _) if is_deletion => return None,
             (false, None) => it.effect = Effect::Rejected,
             (false, Some(old)) if old.effect == Effect::Deletion => {
                 it = old;
                 (it.effect, it.revision) = (Effect::KeptDeletion, old.revision + 1);
             }
+            (false, Some(old)) if new.outdates(&old) => it = old.outdated(),
             (false, Some(_)) => return None,
         }
         self.known.insert(key, Some(it));
@@ -354,6 +423,12 @@ fn is_awaited(new: &Arrival, old: Option<&Origin>) -> bool {
     old.is_some_and(|old| {
         old.effect == Effect::Rejected && old.is_in_partition_of(it) && old.place <= it.place
     })
+}
+
+/// Whether a deletion that cannot be counted is likely to be of one of several rows.
+fn may_leave_a_row(new: &Arrival, old: &Origin) -> bool {
+    let is_uncounted = new.origin.effect == Effect::Deletion && new.step.is_none();
+    is_uncounted && !new.is_old && old.sharing.is_likely()
 }
 
 /// Debezium also repeats insertions after a restart, but those are no later than the key's last change.

@@ -108,6 +108,14 @@ pub struct Arrival {
     /// See [`crate::changes::Change::is_of_snapshot`].
     pub is_of_snapshot: bool,
     pub step: Option<Step>,
+    /// See [`crate::changes::Change::adds_row`].
+    pub adds_row: Option<bool>,
+    /// See [`crate::changes::Change::may_share_key`].
+    pub may_share_key: bool,
+    /// See [`crate::changes::Change::old_row`].
+    pub old_row: Vec<(usize, Value)>,
+    /// Whether the table has a row for its key, if an earlier release may have copied one.
+    pub finds_row: bool,
     /// How many slots the table needs to take all its values.
     pub slots_needed: usize,
     /// If it is old, the columns that it has no field for.
@@ -126,9 +134,16 @@ impl Arrival {
     /// Its key's origin once it has been applied.
     fn applied_to(&self, old: Option<&Origin>) -> Origin {
         let known = old.filter(|it| it.topic == self.origin.topic && it.effect != Effect::Rejected);
-        let sharing = (self.step).map(|it| it.sharing_after(self.origin.effect, known));
+        let has_row = known.map_or(self.finds_row, Origin::has_row);
+        let sharing = match self.step {
+            Some(step) => step.sharing_after(self.origin.effect, known, has_row),
+            None if has_row && self.may_share_key && self.origin.effect == Effect::Put => {
+                Sharing::suspected(self.adds_row, known)
+            }
+            None => Sharing::default(),
+        };
         Origin {
-            sharing: sharing.unwrap_or_default(),
+            sharing,
             ..self.origin.after(old)
         }
     }
@@ -138,6 +153,12 @@ impl Arrival {
         self.origin.effect == Effect::Deletion && self.step.is_some_and(|it| it.leaves_a_row(old))
     }
 
+    /// For a rejected change: whether its row's deletion will now have other values, and so must not be compared.
+    fn outdates(&self, old: &Origin) -> bool {
+        let is_compared = old.sharing.lsn.is_none() && old.sharing.is_suspected();
+        is_compared && !self.is_old && self.origin.effect == Effect::Put
+    }
+
     /// Its key's origin once it has been taken for the deletion of another row.
     fn spared(&self, old: &Origin) -> Origin {
         Origin {
@@ -145,7 +166,7 @@ impl Arrival {
             effect: Effect::SparedPut,
             sharing: match self.leaves_a_row(old) {
                 true => self.applied_to(Some(old)).sharing,
-                false => old.sharing,
+                false => old.sharing.after_sparing(),
             },
             ..*old
         }
@@ -220,6 +241,15 @@ impl Origin {
                 others: int(14),
             },
         })
+    }
+
+    /// The same, with its key no longer suspected of being shared.
+    fn outdated(self) -> Self {
+        Self {
+            revision: self.revision + 1,
+            sharing: Sharing::default(),
+            ..self
+        }
     }
 
     fn has_row(&self) -> bool {

@@ -5,6 +5,9 @@
 //!
 //! Debezium repeats events after a restart, from anywhere in a transaction. A repeat is known by its
 //! transaction's time and its LSN, and is not counted again.
+//!
+//! Changes without those, as most flattened rows are, cannot be counted. Their key is only *suspected* of being
+//! shared, and a deletion then leaves the row alone if it is seen to be of another.
 
 use std::cmp::Ordering;
 
@@ -25,7 +28,37 @@ pub struct Step {
 pub struct Sharing {
     pub lsn: Option<u64>,
     /// How many other rows have the key. It is 0 only just after the last has left.
+    /// Without an LSN it is 1 if a row was inserted on top of another, and 0 if one may have been.
     pub others: Option<u64>,
+}
+
+impl Sharing {
+    /// The state after a put that has no [`Step`], and finds a row.
+    pub fn suspected(adds_row: Option<bool>, old: Option<&Origin>) -> Self {
+        let before = old.and_then(|it| it.sharing.others.filter(|_| it.sharing.lsn.is_none()));
+        Self {
+            lsn: None,
+            others: before.max(adds_row.map_or(Some(0), |it| it.then_some(1))),
+        }
+    }
+
+    /// Whether a deletion that has no [`Step`] may be of another row than the table's.
+    pub fn is_suspected(self) -> bool {
+        self.is_likely() || (self.lsn.is_none() && self.others.is_some())
+    }
+
+    /// Whether a row was inserted on top of another, and no deletion has been taken for that one's.
+    pub fn is_likely(self) -> bool {
+        self.others.is_some_and(|it| it > 0)
+    }
+
+    /// The state after a deletion whose values were of another row.
+    pub fn after_sparing(self) -> Self {
+        Self {
+            others: self.others.map(|it| self.lsn.map_or(0, |_| it)),
+            ..self
+        }
+    }
 }
 
 impl Step {
@@ -45,7 +78,11 @@ impl Step {
     }
 
     fn others(self, old: &Origin) -> Option<u64> {
-        (old.sharing.others).filter(|_| self.transaction(old).is_eq())
+        (old.sharing.others).filter(|_| old.sharing.lsn.is_some() && self.is_in_transaction_of(old))
+    }
+
+    pub fn is_in_transaction_of(self, old: &Origin) -> bool {
+        self.transaction(old).is_eq()
     }
 
     /// For a deletion: whether it leaves a row under its key.
@@ -54,12 +91,12 @@ impl Step {
     }
 
     /// The key's state after this change, which would have this `effect` on a single row.
-    pub fn sharing_after(self, effect: Effect, old: Option<&Origin>) -> Sharing {
+    pub fn sharing_after(self, effect: Effect, old: Option<&Origin>, has_row: bool) -> Sharing {
         let others = match old {
-            None => None,
+            None => (self.adds_row && has_row).then_some(1),
             Some(old) if self.is_repeat(old) => return old.sharing,
             Some(old) => match self.others(old) {
-                others if self.adds_row && old.has_row() => Some(others.unwrap_or(0) + 1),
+                others if self.adds_row && has_row => Some(others.unwrap_or(0) + 1),
                 others if effect == Effect::Deletion => others.and_then(|it| it.checked_sub(1)),
                 others => others.filter(|it| *it > 0),
             },

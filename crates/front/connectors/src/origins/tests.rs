@@ -19,6 +19,8 @@ use crate::history::{Found, Source};
 use crate::sequence::Sequence;
 use crate::stretch::{Stretch, add_origins};
 
+mod shared_keys;
+
 const PARTITIONS: i32 = 3;
 const HOUR: u64 = 3_600_000;
 const TOPIC: u128 = 7;
@@ -162,26 +164,24 @@ impl World {
         if ledger.must_forget(&messages) {
             ledger.forget();
         }
+        let is_live = |it: &Row| it[DELETED] != Value::Boolean(true);
+        let has_row = |key: &Row| self.rows.get(key).is_some_and(is_live);
+        for it in messages.iter_mut().filter_map(|it| it.arrival.as_mut()) {
+            it.finds_row = ledger.may_find_row(it) && it.key.iter().any(|it| has_row(&it.1));
+        }
         let keys = ledger.unknown_among(&messages).into_iter();
         ledger.learn(keys.map(|it| (it, self.origins.get(&it.to_value()).copied())));
         ledger.judge(&mut messages, self.now);
-        let has_row = |key: &Row| {
-            self.rows
-                .get(key)
-                .is_some_and(|it| it[DELETED] != Value::Boolean(true))
-        };
         for it in messages.iter_mut().filter(|it| it.needs_row) {
             it.is_passed_over = !it.key().is_some_and(has_row);
         }
         messages.retain(|it| !it.is_passed_over);
         if let Some(checks) = Checks::among(messages, table).unwrap() {
-            let live = self
-                .rows
-                .iter()
-                .filter(|it| it.1[DELETED] != Value::Boolean(true));
+            let live = self.rows.iter().filter(|it| is_live(it.1));
             let values = |row: &Row| checks.columns.iter().map(|at| row[*at].clone()).collect();
             let rows = live.map(|(key, row)| (key.clone(), values(row))).collect();
-            checks.judge(rows, table);
+            let version = |(key, row): (&Row, &Row)| (key.clone(), vec![row[V].clone()]);
+            checks.judge(rows, self.rows.iter().map(version).collect(), table);
         }
         let take = |it: &mut Stretch| it.take(table, rejects).unwrap();
         let mut sorted = Vec::from_iter(stretches.iter_mut().map(take));
@@ -479,68 +479,6 @@ fn a_key_has_the_hash_that_is_stored() {
     );
     let zero = |it| KeyHash::of(&vec![Value::Double(it)]);
     assert_eq!(zero(0.0), zero(-0.0));
-}
-
-/// One key's events, each with its transaction, op and `v`, and the value that the source is left with.
-type Story = (&'static [(u64, &'static str, i64)], Option<i64>);
-const STORIES: [Story; 9] = [
-    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1)], Some(2)),
-    (&[(1, "r", 1), (2, "c", 1), (2, "d", 1)], Some(1)),
-    (&[(3, "r", 1), (2, "c", 2), (2, "d", 1)], Some(2)),
-    (&[(1, "c", 1), (1, "c", 2), (1, "d", 1)], Some(2)),
-    (
-        &[
-            (1, "c", 1),
-            (2, "c", 1),
-            (2, "c", 1),
-            (2, "d", 1),
-            (2, "d", 1),
-        ],
-        Some(1),
-    ),
-    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1), (2, "d", 2)], None),
-    (&[(1, "c", 1), (2, "c", 2), (2, "d", 1), (3, "d", 2)], None),
-    (&[(1, "c", 1), (1, "d", 1), (1, "c", 2), (1, "d", 2)], None),
-    // The source was truncated after the first.
-    (&[(1, "c", 1), (2, "c", 2), (3, "d", 2)], None),
-];
-
-#[test]
-fn a_deferrable_key_keeps_its_last_row_wherever_debezium_repeats_and_the_copier_restarts() {
-    for (events, left) in STORIES {
-        let first = usize::from(events[0].1 == "r");
-        let repeats =
-            (first..=events.len()).flat_map(|to| (first..=to).map(move |from| (from, to)));
-        for ((from, to), restarts) in repeats.flat_map(|it| [(it, false), (it, true)]) {
-            let mut world = World::new("");
-            for lsn in (0..to).chain(from..events.len()) {
-                let (made, op, v) = events[lsn];
-                let part = if op == "d" { "before" } else { "after" };
-                let row = format!(r#"{{"id": 1, "v": {v}, "at": null}}"#);
-                let source =
-                    format!(r#"{{"connector": "postgresql", "ts_ms": {made}, "lsn": {lsn}}}"#);
-                let event = format!(r#"{{"op": "{op}", "{part}": {row}, "source": {source}}}"#);
-                world.write(0, Some("1"), Some(&event));
-                if op == "d" {
-                    world.write(0, Some("1"), None);
-                }
-                if restarts {
-                    world.copy();
-                    world.ledger = None;
-                }
-            }
-            for unit in ["ms", "us"] {
-                world.copy();
-                let expected = Vec::from_iter(left.map(|v| (1, v)));
-                assert_eq!(
-                    world.values(),
-                    expected,
-                    "{events:?}, {from}..{to}, {restarts}, {unit}"
-                );
-                world.alter(&format!("epoch = '{unit}'"));
-            }
-        }
-    }
 }
 
 #[test]
