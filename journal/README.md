@@ -354,6 +354,8 @@ These twelve explain most of the design. Read them in this order.
 - [A transaction's time and mode, and two settings, differ from PostgreSQL's](bug-transaction-modes.md)
 - [A view that sorts by a window function was refused](bug-window-in-order-by.md)
 - [A resync that subscriptions never heard of](resync-baseline.md)
+- [A view's reader took out expired rows twice, after a cell had moved](bug-attached-baseline.md)
+- [A worker with a full disk loses segments that only old versions need](bug-pruned-segments.md)
 - [A range beside an ASOF JOIN freed nothing](bug-asof-range.md)
 - [The console showed four untrue things](bug-console-untruths.md)
 - [DISTINCT was ignored in statistics of pairs](bug-distinct-pairs.md)

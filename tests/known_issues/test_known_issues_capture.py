@@ -1,37 +1,53 @@
-"""Changes that Debezium's default settings keep out of a topic. See journal/bug-unclear-events.md."""
+"""Changes that a topic of Debezium's does not show. See journal/bug-debezium-stand-ins.md."""
+
+import json
+from collections.abc import Sequence
 
 import pytest
 
-from support.change_events import check_captured, put
+from support.change_events import new_table
 from support.harness import Cluster, Kafka
-from support.stalls import known_issue
+from support.stalls import known_wrong, should_be
+from support.topics import Topic
 
-# For each, the column's type, the events that are written, and the rows that the source is left with.
-UNSAID = {
-    "truncated between two insertions": ("INT", [put(1), {"op": "c", "after": {"id": 2, "v": 2}}], [("2",)]),
-    "deleted between two snapshots": ("INT", [put(1, "r"), {"op": "r", "after": {"id": 2, "v": 2}}], [("2",)]),
-    "not a number": ("NUMERIC", [put(None)], [("NaN",)]),
+FULL = ", replica_identity = 'full'"
+DECIMAL = {"field": "v", "type": "bytes", "optional": True, "name": "org.apache.kafka.connect.data.Decimal"}
+SCHEMA = {
+    "type": "struct",
+    "fields": [{"field": "after", "type": "struct", "fields": [{**DECIMAL, "parameters": {"scale": "0"}}]}],
 }
 
 
-@known_issue("nothing in the topic tells these events from those of another source")
+def event(made: int, op: str, key: int, value: int | None, lsn: int = 0) -> dict[str, object]:
+    source = {"connector": "postgresql", "ts_ms": made, "lsn": lsn or made, "snapshot": json.dumps(op == "r")}
+    return {"op": op, "before" if op == "d" else "after": {"id": key, "v": value}, "source": source}
+
+
+def flattened(op: str, value: int) -> dict[str, object]:
+    return {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), "__op": op}
+
+
+# For each: options, the topic's values, what the rejects say, and the rows that the source is left with.
+UNSAID: dict[str, tuple[str, Sequence[object], str, list[tuple[int, str]]]] = {
+    "truncated": ("", [event(1, "c", 1, 1), event(2, "c", 2, 2), event(3, "c", 2, 3)], "was truncated", [(2, "3")]),
+    "not a number": ("", [{"schema": SCHEMA, "payload": event(1, "c", 1, None)}], "NaN", [(1, "NaN")]),
+    "deleted between snapshots": ("", [event(1, "r", 1, 1), event(1, "r", 2, 2), event(2, "r", 2, 2)], "another snapshot", [(2, "2")]),
+    "the newcomer leaves": (FULL, [event(1, "c", 1, 1), event(2, "c", 1, 2), event(2, "d", 1, 2, 3)], "seems to be another", [(1, "1")]),
+    "compacted": ("", [event(2, "d", 1, 1), None], "", [(1, "2")]),
+    "flattened and alike": (FULL, [flattened("c", 1), flattened("c", 1), flattened("d", 1)], "inserted twice", [(1, "1")]),
+    "a lower version": (", version_column = 'v'", [event(1, "c", 1, 2), event(2, "c", 1, 1), event(2, "d", 1, 2, 3)], "no higher", [(1, "1")]),
+}  # fmt: skip
+
+
+@known_wrong("another source, with other rows, writes the same messages")
 @pytest.mark.parametrize("case", UNSAID)
-def test_a_table_equals_its_source_or_rejects_the_event(cluster: Cluster, kafka: Kafka, case: str) -> None:
-    kind, events, rows = UNSAID[case]
-    check_captured(cluster, kafka, kind, "", events, rows)
-
-
-@known_issue("these are also the events of a source that was truncated, and is left empty")
-def test_a_row_returns_when_a_newcomer_leaves_its_deferrable_key_again(cluster: Cluster, kafka: Kafka) -> None:
-    def at(event: dict[str, object], made: int, lsn: int) -> dict[str, object]:
-        return {**event, "source": {"connector": "postgresql", "ts_ms": made, "lsn": lsn}}
-
-    deletion: dict[str, object] = {"op": "d", "before": {"id": 1, "v": 2}}
-    events = [at(put(1), 1, 1), at(put(2), 2, 2), at(deletion, 2, 3), {"op": "c", "after": {"id": 2, "v": 1}}]
-    check_captured(cluster, kafka, "INT", ", replica_identity = 'full'", events, [("1",), ("1",)])
-
-
-@known_issue("a table with its source's own version column does not count the rows that share a key")
-def test_a_versioned_table_keeps_a_row_that_took_a_deferrable_key(cluster: Cluster, kafka: Kafka) -> None:
-    events = [put(2), put(1), {"op": "d", "before": {"id": 1, "v": 2}}]
-    check_captured(cluster, kafka, "INT", ", replica_identity = 'full', version_column = 'v'", events, [("1",)])
+def test_a_table_equals_its_source(cluster: Cluster, kafka: Kafka, case: str) -> None:
+    options, values, words, rows = UNSAID[case]
+    topic, kind = Topic(kafka, partitions=1), "NUMERIC" if case == "not a number" else "INT"
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
+    table = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
+    topic.write([*(it and json.dumps(it) for it in values), "the end"], key=lambda it: None if it else "1")
+    cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(values) + 1,)])
+    cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(values),)])
+    assert cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE strpos(error, %s) > 0", [words])
+    should_be(cluster.sql(f"SELECT id, v::text FROM {table} ORDER BY id"), rows)

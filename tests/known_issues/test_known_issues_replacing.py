@@ -8,7 +8,7 @@ import pytest
 from support.checkpoints import QUICK
 from support.fixtures import unpacked
 from support.harness import Cluster, eventually
-from support.stalls import known_issue
+from support.stalls import known_issue, known_wrong, should_be
 from support.suspension import trim_the_log
 
 EDITS = {
@@ -49,8 +49,8 @@ def test_a_copy_joins_its_shared_view_after_an_alter(trimmed: Cluster) -> None:
     assert trimmed.sql("SELECT * FROM team8") == [(2, 1)]
 
 
-@known_issue("the records that its right plan needs have been trimmed")
+@known_wrong("the records that its right plan needs have been trimmed")
 def test_an_upgrade_replaces_a_wrongly_compiled_view_whose_input_is_trimmed(tmp_path: Path) -> None:
     with unpacked("26-plans", tmp_path) as stored, stored.cluster as cluster:
         eventually(lambda: "view ranks " in Path(cluster.node("gateway-0")["output"]).read_text())
-        assert cluster.sql("SELECT view FROM skewproof.outdated_views") == []
+        should_be(cluster.sql("SELECT view FROM skewproof.outdated_views"), [])

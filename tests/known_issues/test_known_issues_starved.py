@@ -34,7 +34,7 @@ def assert_fresh_when_starved(cluster, view, beside=lambda tick: None):
             assert seconds < FRESH_SECONDS
 
 
-@known_issue("each view that reads another costs time at every version, and versions do not become rare enough")
+@known_issue("each view that reads another costs time at every version, and versions do not become rare enough", strict=False)
 def test_many_small_views_of_a_view_stay_fresh(ticking):
     for n in range(65):
         ticking.sql(f"CREATE MATERIALIZED VIEW v{n} AS SELECT k, max(n + {n}) AS n FROM counts GROUP BY k")
@@ -49,7 +49,7 @@ def test_many_small_views_of_a_view_stay_fresh(ticking):
         assert_fresh_when_starved(ticking, "v0")
 
 
-@known_issue("a view whose rows all change at once delays views that share nothing with it")
+@known_issue("a view whose rows all change at once delays views that share nothing with it", strict=False)
 def test_a_view_stays_fresh_beside_a_large_fan_out(ticking):
     ticking.sql("CREATE STREAM members (k INT, id INT); CREATE STREAM hits (k INT)")
     ticking.sql("CREATE MATERIALIZED VIEW wide AS SELECT id, count(*) AS n FROM members JOIN hits USING (k) GROUP BY id")
@@ -59,7 +59,7 @@ def test_a_view_stays_fresh_beside_a_large_fan_out(ticking):
     assert_fresh_when_starved(ticking, "counts", lambda tick: ticking.produce("hits", "p", tick, csv("k", [0]), CSV))
 
 
-@known_issue("a view that ranks many rows still delays others now and then, since each version waits for a slice of its work")
+@known_issue("a view that ranks many rows still delays others now and then, since each version waits for a slice of its work", strict=False)
 def test_a_view_stays_fresh_beside_a_large_top_n(ticking):
     groups, kept = 300, 1000
     ticking.sql("CREATE STREAM scores (k INT, score INT)")

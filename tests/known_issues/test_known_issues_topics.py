@@ -1,18 +1,38 @@
 """Faults with topics' offsets that are not cured yet. Each test states what should hold."""
 
-import pytest
 from confluent_kafka import Producer
 
 from support.followed_topics import follow_a_topic_that_grew
 from support.harness import Cluster, eventually
-from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, own_kafka  # noqa: F401
-from support.stalls import known_issue
-from support.topics import COUNTS, Topic
+from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, copy_disks, own_kafka  # noqa: F401
+from support.stalls import known_issue, known_wrong, should_be
+from support.topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
 
 
-@pytest.mark.xfail(reason="only a checksum of every message could show where the two histories part", strict=False)
+@known_wrong("only a checksum of every message could show where the two histories part")
 def test_new_records_count_after_a_rewrite_that_changes_neither_epochs_nor_timestamps(tmp_path, own_kafka):
-    copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=0)
+    counts, _ = copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=0)
+    should_be(counts, once_each(range(40)))
+
+
+@known_wrong("the brokers no longer have those messages")
+def test_new_records_count_after_a_restore_although_the_topic_is_then_trimmed(tmp_path, own_kafka):
+    """See journal/bug-restored-topic.md."""
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic = Topic(own_kafka, partitions=1)
+        topic.write(range(10))
+        copy_disks(own_kafka, topic, "data", "backup")
+        topic.write(range(10, 20))
+        topic.read_into(cluster)
+        cluster.await_rows(COUNTS, once_each(range(20)))
+        cluster.stop()
+        copy_disks(own_kafka, topic, "backup", "data")
+        topic.write(range(20, 40))
+        topic.delete_before(21)
+        cluster.start()
+        cluster.await_rows(PROGRESS, [(30, "")])
+        eventually(lambda: cluster.sql(REJECTED))
+        should_be(cluster.sql(COUNTS), once_each(range(40)))
 
 
 @known_issue("a gateway will not expand a batch of zstd beyond 512 MiB, and cannot pass over it")
@@ -31,7 +51,9 @@ def test_a_batch_that_is_too_large_to_expand_stops_no_other(tmp_path, kafka):
         assert cluster.sql(COUNTS) == [(1, 1, 1)]
 
 
-@known_issue("plain rows carry no order but their producers' timestamps")
+@known_wrong("plain rows carry no order but their producers' timestamps")
 def test_a_moved_key_keeps_its_newer_row_although_a_clock_is_slow(cluster, kafka):
     """See journal/bug-moved-keys-and-clocks.md."""
-    assert cluster.sql(f"SELECT min(v) FROM {follow_a_topic_that_grew(cluster, kafka, 60_000)}") == [(1,)]
+    table = follow_a_topic_that_grew(cluster, kafka, 60_000)
+    eventually(lambda: cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE strpos(error, 'clocks disagree') > 0"))
+    should_be(cluster.sql(f"SELECT min(v) FROM {table}"), [(1,)])

@@ -15,13 +15,27 @@ from support.harness import Cluster, is_running
 LONGEST_SECONDS = 90
 
 
-def known_issue(reason):
-    """Marks a test that is expected to fail, and cuts it short if it hangs."""
+def known_issue(reason, strict=True):
+    """Marks a test that is expected to fail, and cuts it short if it hangs. Only one that can pass by luck is not strict."""
 
     def mark(test):
-        return pytest.mark.timeout(LONGEST_SECONDS)(pytest.mark.xfail(reason=reason, strict=False)(test))
+        return pytest.mark.timeout(LONGEST_SECONDS)(pytest.mark.xfail(reason=reason, strict=strict)(test))
 
     return mark
+
+
+class StillWrong(Exception):
+    """Rows are not those that they should be."""
+
+
+def known_wrong(reason: str) -> pytest.MarkDecorator:
+    """Marks a test of a loss or a wrong answer. It must fail in `should_be`, so all that it asserts before that must hold."""
+    return pytest.mark.xfail(reason=reason, strict=True, raises=StillWrong)
+
+
+def should_be(found: object, right: object) -> None:
+    if found != right:
+        raise StillWrong(f"{found} is not {right}")
 
 
 def memory_mib(cluster, node):
