@@ -239,6 +239,13 @@ impl<'a> Event<'a> {
         matches!(connector, Some("mysql" | "mariadb" | "sqlserver"))
     }
 
+    /// Debezium names its connector in every event, but need not in a flattened row.
+    pub fn may_have_deferrable_keys(&self) -> bool {
+        self.writer == Writer::Debezium
+            && (self.source.is_none() || self.source_field("connector").is_some())
+            && !self.is_of_simple_source()
+    }
+
     pub fn is_of_postgresql(&self) -> bool {
         self.source_field("connector") == Some("\"postgresql\"")
     }

@@ -166,9 +166,7 @@ impl Changes {
             is_of_snapshot: event.is_of_snapshot(),
             step,
             adds_row: event.adds_row(),
-            may_share_key: step.is_none()
-                && event.writer == Writer::Debezium
-                && !event.is_of_simple_source(),
+            may_share_key: step.is_none() && event.may_have_deferrable_keys(),
             ..self
                 .read(&event, schema, raw.key, updates_key)
                 .map_err(with_its_effect)?
