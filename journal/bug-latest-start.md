@@ -24,7 +24,7 @@ Marks at doubling distances from the end would have taken about 30 lookups, howe
 In each case the fact was gone before it could be noted, or was never noted. Messages with old timestamps are then missed up to the first epoch that must be new, and the rejects say so if a mark is disproved or the partition has become shorter.
 
 - **The backup ends in a part that retention or compaction had removed before `CREATE`.** A message there may be the backup's or a new one, and `CREATE` saw neither. Copying it would count messages that the user asked to leave out.
-- **Compaction or retention removes the marks afterwards**, as [for any stream](bug-restored-topic.md#what-is-left).
+- **Compaction or retention removes the marks afterwards**, as [for any stream](bug-restored-topic.md#what-is-left). Transactions' markers in the places of all the lost marks look the same.
 - **An earlier release made the stream.** It noted no marks, and marks that were taken at the upgrade could be of a history that had been restored already. One of 22415ca5 has no noted timestamp either, and uses the latest that it has copied, which no test covers.
 
 ## Behind an open transaction

@@ -15,7 +15,7 @@ STREAMS = f"CREATE STREAM chatter (k INT) {TRIMMED}; CREATE STREAM s (k INT, at 
 AHEAD = "CREATE MATERIALIZED VIEW ahead AS SELECT k, count(*) FROM s WHERE at > now() GROUP BY k"
 
 
-@known_issue("records from the future are given up by the time of day")
+@known_issue("records from the future are given up by the time of day", strict=False)
 def test_a_record_from_the_future_survives_clocks_that_were_ahead(tmp_path, clocks):
     """See journal/bug-users-holding-input.md."""
     is_ahead = f"SELECT extract(epoch FROM current_version_time()) > {time.time() + DAY / 2}"

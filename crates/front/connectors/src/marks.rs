@@ -122,7 +122,8 @@ impl<'a> Audit<'a> {
         let mut earliest = None;
         let mut is_proved = false;
         for (at, found, is_held) in self.compared() {
-            // Without compaction, only a transaction's marker of another history can hide a message.
+            // Without compaction, only a transaction's marker of another history can hide a message. But the
+            // topic may have been compacted until lately, so that alone must not have old messages copied.
             let is_hidden = is_held.is_none() && !matches!(found, Found::Deleted);
             let is_telling = is_proved || at + 1 == self.marks.len();
             is_proved |= is_held == Some(false);
@@ -264,7 +265,13 @@ mod tests {
             let marks = original.marks();
             prop_assert_eq!(original.first_new(&marks), None);
             let first = restored.first_from(kept.len() + 1);
-            prop_assert_eq!(restored.first_new(&marks), Some(first));
+            let is_contradicted = |it: &Mark| {
+                restored.offsets.get(it.offset as usize).is_none_or(|it| it.is_some_and(|it| it.checksum == 2))
+            };
+            let (is_plain, found) = (marks.iter().any(is_contradicted), restored.first_new(&marks));
+            // Markers in the places of all the lost marks could be a past compaction's holes.
+            let is_reported = found.is_some_and(|it| it.is_none_or(|it| Some(it) >= first));
+            prop_assert!(found == Some(first) || (!is_plain && is_reported));
         }
 
         #[test]
