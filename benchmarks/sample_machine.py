@@ -14,7 +14,7 @@ import time
 from pathlib import Path
 
 TICK_US = 1_000_000 // os.sysconf("SC_CLK_TCK")
-COLUMNS = "at busy idle iowait steal user kernel running queued sampler disk_busy disk_bytes received sent"
+COLUMNS = "at busy idle iowait steal user kernel running queued sampler disk_bytes sent"
 
 
 class Counters:
@@ -47,16 +47,14 @@ class Counters:
             with contextlib.suppress(OSError):
                 running, queued, _ = map(int, self.read(path).split())
                 self.threads[path] = (running // 1000, queued // 1000)
-        return [TICK_US * int(user), TICK_US * int(kernel), *map(sum, zip(*self.threads.values()))]
+        return [TICK_US * int(user), TICK_US * int(kernel), *map(sum, zip(*self.threads.values(), strict=True))]
 
     def devices(self) -> list[int]:
         disks = [row for row in map(bytes.split, self.read("/proc/diskstats").splitlines()) if row[2] in self.disks]
         lines = self.read("/proc/net/dev").replace(b":", b" ").splitlines()
         links = [row for row in map(bytes.split, lines) if row[0] in self.links]
         return [
-            sum(1000 * int(disk[12]) for disk in disks),
             sum(512 * (int(disk[5]) + int(disk[9])) for disk in disks),
-            sum(int(link[1]) for link in links),
             sum(int(link[9]) for link in links),
         ]
 

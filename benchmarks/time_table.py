@@ -24,6 +24,13 @@ from typing import NamedTuple
 
 EVENT = re.compile(r"(\S+) .*stages: (\w+) version=(\d+) age_us=(\d+)")
 ROUND = re.compile(r"a round version=(\d+) view_name=Some.* lane=0 .*published_ms=(\d+)")
+WAIT = re.compile(r"(took|longest|newest|oldest)_us=(\d+)")
+WAITS = {
+    "took": "A marker's trip through the control log",
+    "longest": "The longest wait that a marker ended",
+    "newest": "From packing a router's newest entry until its cut",
+    "oldest": "The same for its oldest",
+}
 
 
 class Phase(NamedTuple):
@@ -57,10 +64,11 @@ class Machine:
     def __init__(self, folder: Path) -> None:
         self.name, self.role = folder.name, folder.name.partition("-")[0]
         names, *rows = map(str.split, read_lines(folder / "samples.tsv"))
-        self.totals = {name: [int(value) / 1000 for value in values] for name, values in zip(names, zip(*rows))}
+        self.totals = {name: [int(row[column]) / 1000 for row in rows] for column, name in enumerate(names)}
         self.at = self.totals["at"]
         self.ages: dict[tuple[str, int], list[float]] = defaultdict(list)
         self.cuts: dict[int, float] = {}
+        self.waits: dict[str, list[float]] = defaultdict(list)
         for line in read_lines(folder / "node.log"):
             if found := EVENT.match(line):
                 version, age = int(found[3]), int(found[4]) / 1000
@@ -68,6 +76,9 @@ class Machine:
                 self.cuts.setdefault(version, 1000 * datetime.fromisoformat(found[1]).timestamp() - age)
             elif found := ROUND.search(line):
                 self.ages["published", int(found[1])].append(int(found[2]))
+            elif "stages:" in line:
+                for name, micros in WAIT.findall(line):
+                    self.waits[name].append(int(micros) / 1000)
 
     def total(self, name: str, at: float) -> float:
         after = min(max(bisect.bisect(self.at, at), 1), len(self.at) - 1)
@@ -124,6 +135,12 @@ def print_table(heads: list[str], rows: Iterable[Iterable[object]]) -> None:
     print()
 
 
+def print_waits_for_cuts(machines: list[Machine]) -> None:
+    waits = {text: [wait for it in machines for wait in it.waits[name]] for name, text in WAITS.items()}
+    rows = [[text, median(each), quantile(each, 99)] for text, each in waits.items() if each]
+    print_table(["ms before the cut", "median", "p99"], rows)
+
+
 def print_phases(versions: list[Version]) -> None:
     def cell(phase: int, percent: int) -> str:
         ages = [quantile((age for age, _ in it.ends[phase]), percent) for it in versions]
@@ -161,9 +178,9 @@ def print_roles(machines: list[Machine], start: float, end: float) -> None:
         spent, length = add_up(each), end - start
         size = f"{len(each)} x {spent['all'] / length / len(each):.0f}"
         busiest = f"{max(1 - it['idle'] / it['all'] for it in each):.0%}"
-        megabytes = (spent[name] / len(each) / length for name in ("received", "sent", "disk_bytes"))
+        megabytes = (spent[name] / len(each) / length for name in ("sent", "disk_bytes"))
         rows.append([role, size, f"{spent['running'] / length:.1f}", *shares(spent), busiest, *megabytes])
-    print_table(["whole run", "cores", "it used", *SHARES, "busiest machine", "MB/s in", "out", "to disk"], rows)
+    print_table(["whole run", "cores", "it used", *SHARES, "busiest machine", "MB/s sent", "disk MB/s"], rows)
 
 
 def print_waits(versions: list[Version]) -> None:
@@ -176,7 +193,8 @@ def print_waits(versions: list[Version]) -> None:
         most = quantile((age for age, _ in it.ends[3]), 90)
         for age, machine in it.ends[3]:
             marks = itertools.accumulate([0, it.last(0), it.last(1), firsts[machine], age, most], max)
-            for name, (start, end) in zip(names, itertools.pairwise(min(mark, most) for mark in marks)):
+            spans = itertools.pairwise(min(mark, most) for mark in marks)
+            for name, (start, end) in zip(names, spans, strict=True):
                 times.update({name: end - start})
                 cores[name].update(machine.spent(it.cut + start, it.cut + end))
     rows = [[name, f"{times[name] / times.total():.0%}", *shares(cores[name])] for name in names if times[name]]
@@ -226,6 +244,7 @@ def main() -> None:
     versions = find_versions(machines, start, end)
     if not versions:
         sys.exit("No version was traced in every phase. Check RUST_LOG, and the names of the folders.")
+    print_waits_for_cuts(machines)
     print_phases(versions)
     print_roles(machines, start, end)
     print_waits(versions)

@@ -229,6 +229,7 @@ These twelve explain most of the design. Read them in this order.
 - [The `lifecycle` feed on ten machines](ten-machines.md): what a loss costs the dashboards, tables for 30 minutes, and many views, all at full size.
 - [Full size on one busy host](one-busy-host.md): 2 million events a second for ten and fifteen minutes.
 - [The main job on separate machines, with Kafka](machines-and-kafka.md): staleness, silent losses, ten times the feed, and Kafka's share of each.
+- [Where the time goes](where-the-time-goes.md): each phase at full size, what its machines were doing, and what stops ten times the feed.
 - [Races against other engines](races.md): every round of the join alone against differential-dataflow, Flink and a special-purpose program.
 - [Results from several builds](middle-results.md): the figures from before they were taken on one commit.
 - [The main job, old against new](old-against-new.md): cheaper than 2e1a7bb and 36e11a6, and staler.
