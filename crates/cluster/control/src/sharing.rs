@@ -57,6 +57,9 @@ pub struct SharingChange {
     pub leaving: Vec<ViewId>,
     /// The view that it creates, if that has a template.
     pub new: Option<NewInstance>,
+    /// The views with templates that it builds again, because a table gains or loses a column.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub successors: Vec<NewInstance>,
 }
 
 /// A new view of a template.
@@ -172,14 +175,19 @@ impl ControlState {
         &self.sharing.0
     }
 
+    /// The views that have names, and those that are being built to take them.
+    pub fn defined_views(&self) -> impl Iterator<Item = &Arc<View>> {
+        self.catalog.views().chain(self.catalog.pending_views())
+    }
+
     /// Brings the providers into line with a catalog that has just changed.
     pub(crate) fn share(&mut self, change: SharingChange) {
-        let existing: BTreeSet<_> = self.catalog.views().map(|view| view.id).collect();
+        let existing: BTreeSet<_> = self.defined_views().map(|view| view.id).collect();
         (Arc::make_mut(&mut self.sharing).0).retain(|view, _| existing.contains(view));
         for view in change.leaving {
             self.want(view, &[view]);
         }
-        if let Some(new) = change.new {
+        for new in change.new.into_iter().chain(change.successors) {
             self.add_instance(new);
         }
         self.deploy();
@@ -319,7 +327,7 @@ impl ControlState {
             .filter(|_| !self.layout.views.contains_key(&view))?;
         let (donor, definition) = (
             donor.view.id,
-            self.catalog.views().find(|it| it.id == view)?.clone(),
+            self.defined_views().find(|it| it.id == view)?.clone(),
         );
         let is_kept = (definition.logged_streams())
             .all(|it| it.retention_micros.or(it.past.kept_since_micros).is_none());
@@ -409,6 +417,10 @@ impl Instance {
         let can_answer = |id| deployment(id).is_some_and(|it| it.grid_at(version).is_some());
         let provider = self.provider()?;
         if self.wanted != view && has_failed(self.wanted) {
+            // A replacement is given up instead, since the old view still has its rows.
+            if state.catalog.pending_views().any(|it| it.id == view) {
+                return None;
+            }
             // It keeps a shared view that still works. A failed one gives way at once, so that
             // readers wait for the view's own cells and do not get the shared view's error.
             let mut providers = self.providers.clone();

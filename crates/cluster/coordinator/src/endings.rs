@@ -25,7 +25,7 @@ fn verdict(
 ) -> Option<Result<(), String>> {
     let mut is_ready = true;
     for (_, view) in &replacement.views {
-        let deployment = state.layout.views.get(&view.id)?;
+        let deployment = state.provider(view.id)?;
         if let Some((source, _)) = state.layout.suspended_source(deployment) {
             return Some(Err(format!("it reads \"{source}\", which is suspended")));
         }

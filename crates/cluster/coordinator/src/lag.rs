@@ -573,7 +573,7 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
     // A replacement is charged in place of the view that it replaces.
     let replacements = state.catalog.replacements().iter();
     let replaced = BTreeSet::from_iter(replacements.flat_map(|it| &it.views).map(|(old, _)| *old));
-    let views = || state.catalog.views().chain(state.catalog.pending_views());
+    let views = || state.defined_views();
     let mut readers = BTreeMap::<_, u64>::new();
     for view in views() {
         *readers.entry(provider(view.id)).or_default() += 1;

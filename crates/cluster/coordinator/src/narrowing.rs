@@ -35,7 +35,7 @@ pub fn change(state: &ControlState, shared: &Deployment, signs: &Signs) -> Optio
         return None;
     }
     let ids = BTreeSet::from_iter(members.map(|(id, _)| *id));
-    let views = state.catalog.views().filter(|it| ids.contains(&it.id));
+    let views = state.defined_views().filter(|it| ids.contains(&it.id));
     let narrow = wide.narrowed(&Vec::from_iter(views.map(|it| &**it)));
     (narrow.is_narrow() && narrow.is_sound() && narrow.inheritance_from(wide).is_some()).then(
         || LagChange::Narrow {

@@ -130,6 +130,9 @@ pub fn compile(
         try_as(author, state, (&state.catalog, &state.owners), sql)?;
     definition.epoch = state.catalog_epoch;
     definition.sharing = sharing::choose(state, &next, defined.view.as_deref());
+    if defined.replacement.is_some() {
+        sharing::hand_down(state, &next, &mut definition);
+    }
     (definition.sharing.leaving).extend(sharing::accepting_gaps(state, &definition.resumed));
     Ok((definition, defined))
 }

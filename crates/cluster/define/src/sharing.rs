@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use skewproof_control::{
-    ControlState, Family, Instance, NewInstance, Provider, SHARED_IDS, SharingChange, ViewId,
+    ControlState, Definition, Family, Instance, NewInstance, Provider, SHARED_IDS, SharingChange,
+    ViewId,
 };
-use skewproof_query::{Catalog, Value, View, ViewOptions, contain};
+use skewproof_query::{Catalog, Replacement, Value, View, ViewOptions, contain};
 
 use crate::trial::try_view;
 
@@ -69,7 +70,67 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
     SharingChange {
         leaving: leaving.map(|(view, _)| *view).collect(),
         new: contain(|| Ok(new.and_then(instance))).unwrap_or_default(),
+        successors: Vec::new(),
     }
+}
+
+/// If `definition` changes a table's columns, has the copies of its readers share as those do. Each shared
+/// view is copied too, and the copy inherits in place of the views that are read from it.
+pub fn hand_down(state: &ControlState, next: &Catalog, definition: &mut Definition) {
+    let Some(replacement) = next.replacements().last().filter(|it| it.stream.is_some()) else {
+        return;
+    };
+    let (mut families, mut copies) = (BTreeMap::new(), BTreeMap::new());
+    for (old, view) in &replacement.views {
+        let Some((instance, (template, constants))) =
+            (state.instances().get(old)).and_then(|it| Some((it, view.template()?)))
+        else {
+            continue;
+        };
+        let donor = (state.donor(*old)).filter(|it| it.view.id != *old && instance.wanted != *old);
+        let provider = donor.and_then(|donor| {
+            if let Some(copy) = copies.get(&donor.view.id) {
+                return Some(Provider::Existing(*copy));
+            }
+            let shared = copy_of_shared(state, replacement, &donor.view, view.id)?;
+            copies.insert(donor.view.id, shared.id);
+            if shared.logged_streams().next().is_some() {
+                definition.heirs.push((shared.id, donor.view.id));
+            }
+            Some(Provider::New {
+                shared: Arc::new(shared),
+                options: donor.options,
+                peers: Vec::new(),
+            })
+        });
+        let first = *families.entry(instance.family).or_insert(view.id);
+        definition.sharing.successors.push(NewInstance {
+            view: view.id,
+            family: match first == view.id {
+                true => Family::New(template),
+                false => Family::Of(first),
+            },
+            constants,
+            can_inherit: instance.can_inherit,
+            provider: provider.unwrap_or(Provider::Own),
+        });
+    }
+}
+
+/// What takes the place of the view `shared` in `replacement`, named after the first view to be read from it.
+fn copy_of_shared(
+    state: &ControlState,
+    replacement: &Replacement,
+    shared: &View,
+    first: ViewId,
+) -> Option<View> {
+    let table = state.catalog.stream(&replacement.stream.as_ref()?.name)?;
+    let copy = View {
+        id: SHARED_IDS + first,
+        name: format!("shared#{first}"),
+        ..replacement.relinked(table, shared)?
+    };
+    copy.can_inherit_from(shared).then_some(copy)
 }
 
 /// Those of the `resumed` views whose shared views lack records. Each accepts that for itself alone, and so
@@ -92,7 +153,7 @@ fn shared_options(
     let readers = catalog.views().chain(catalog.pending_views());
     let sources: BTreeSet<_> = readers.flat_map(|view| view.sources()).collect();
     let is_kept = |view: &View| view.inputs().all(|it| it.stream.retention_micros.is_none());
-    let views = (catalog.views())
+    let views = (catalog.views().chain(catalog.pending_views()))
         .filter(|view| !sources.contains(&view.id) && (is_kept(view) || can_inherit(view.id)));
     (views.filter_map(|view| Some((view.id, catalog.options(view.id).shared()?)))).collect()
 }

@@ -27,6 +27,26 @@ impl Replacement {
     pub fn id(&self) -> u64 {
         self.views.first().map_or(0, |(_, view)| view.id)
     }
+
+    /// A copy of `reader` that reads the new views, if this replacement changes the columns of the table
+    /// whose stream is `old`. `None` if it reads a column that is dropped.
+    pub fn relinked(&self, old: &Stream, reader: &View) -> Option<View> {
+        let (new, (rows, table)) = (self.stream.as_ref()?, self.views.first()?);
+        let (mut view, mut is_whole) = (reader.clone(), true);
+        view.renumber(*rows, |at| {
+            let moved = new.column_in(old.slot(at));
+            is_whole &= moved.is_some();
+            moved.unwrap_or(at)
+        });
+        view.edit_streams(|it| {
+            if it.id == *rows {
+                it.columns = table.visible_columns().to_vec();
+            }
+            let successor = self.views.iter().find(|(old, _)| *old == it.id);
+            it.id = successor.map_or(it.id, |(_, new)| new.id);
+        });
+        is_whole.then_some(view)
+    }
 }
 
 impl Catalog {

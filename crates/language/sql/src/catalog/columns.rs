@@ -5,7 +5,7 @@
 //! gets a new view in a [`Replacement`], and its stream changes when that takes over. The views that read
 //! the table are replaced by copies that read the new one.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use sqlparser::ast;
@@ -330,39 +330,25 @@ fn replace_table(catalog: &mut Catalog, rows: &View, old: &Stream, new: Arc<Stre
         id: catalog.last_id + 1,
         ..table
     });
-    let (mut successors, mut views) = (
-        BTreeMap::from([(rows.id, table.id)]),
-        vec![(rows.id, table.clone())],
-    );
+    let mut replaced = BTreeSet::from([rows.id]);
+    let mut replacement = Replacement {
+        views: vec![(rows.id, table)],
+        stream: Some(new),
+    };
     let mut readers = Vec::from_iter(catalog.views().filter(|it| it.reads_views()).cloned());
     readers.sort_unstable_by_key(|view| view.id);
     for reader in readers {
-        if !reader
-            .sources()
-            .iter()
-            .any(|it| successors.contains_key(it))
-        {
+        if !reader.sources().iter().any(|it| replaced.contains(it)) {
             continue;
         }
-        let mut view = View {
-            id: table.id + views.len() as u64,
-            ..View::clone(&reader)
+        let view = View {
+            id: replacement.id() + replacement.views.len() as u64,
+            ..(replacement.relinked(old, &reader)).expect("it reads no dropped column")
         };
-        view.renumber(rows.id, |at| {
-            new.column_in(old.slot(at)).expect("it is not dropped")
-        });
-        view.edit_streams(|it| match successors.get(&it.id) {
-            Some(_) if it.id == rows.id => {
-                (it.id, it.columns) = (table.id, table.visible_columns().to_vec())
-            }
-            Some(id) => it.id = *id,
-            None => {}
-        });
-        successors.insert(reader.id, view.id);
+        replaced.insert(reader.id);
         catalog.options.insert(view.id, catalog.options(reader.id));
-        views.push((reader.id, Arc::new(view)));
+        replacement.views.push((reader.id, Arc::new(view)));
     }
-    catalog.last_id += views.len() as u64;
-    let stream = Some(new);
-    catalog.begin(Replacement { views, stream })
+    catalog.last_id += replacement.views.len() as u64;
+    catalog.begin(replacement)
 }
