@@ -4,6 +4,9 @@
 //! the row is emptied, and is then freed like any other empty row. The era of the deletion is part of
 //! the row, so it survives moves and checkpoints, and the queue here is rebuilt as rows are loaded.
 //!
+//! An era's deletions are all forgotten at one version, but their rows are emptied over many, so that no
+//! version waits for them. Meanwhile readers do not see such a row, and a record for its key empties it first.
+//!
 //! # History
 //!
 //! The records of one era can be merged in any order, but those of different eras cannot: a deletion
@@ -24,6 +27,8 @@ use crate::word::Word;
 
 /// A table's view has only this alias.
 const ALIAS: usize = 0;
+/// A version empties the forgotten rows of at most one place in this many of the queue, or one stride.
+const PLACES_AN_EMPTIED_ROW: usize = 512;
 
 /// The rows that were deletions when they were last written.
 #[derive(Default)]
@@ -35,6 +40,8 @@ pub(crate) struct Deletions {
     released: usize,
     /// The era of the newest version.
     era: i64,
+    /// The newest era whose deletions are forgotten, while some of those may still have rows.
+    lingering: Option<i64>,
     /// Whether the cell has all its history. Until then it forgets nothing.
     is_whole: bool,
     /// The rows that were of another era than their key's stored row, by era.
@@ -103,8 +110,15 @@ impl Cell {
     /// Gives a table the era of the next version. Like the next two, it does nothing to other views.
     pub fn begin_era(&mut self, era: i64) {
         self.deletions.era = era;
-        if self.deletions.is_whole {
-            self.forget_deletions(era);
+        let table = self.program.view.table();
+        match table.filter(|_| self.deletions.is_whole) {
+            Some(table) if table.is_ordered() => self.forget_deletions(era, usize::MAX),
+            Some(_) => {
+                self.forget_deletions(era - 1, usize::MAX);
+                let share = self.deletions.oldest_first.len() / PLACES_AN_EMPTIED_ROW;
+                self.forget_deletions(era, share);
+            }
+            None => {}
         }
     }
 
@@ -120,10 +134,10 @@ impl Cell {
         }
         self.set_contested_rows_aside();
         for (era, rows) in std::mem::take(&mut self.deletions.aside) {
-            self.forget_deletions(era);
+            self.forget_deletions(era, usize::MAX);
             self.insert_in_table(rows.batch());
         }
-        self.forget_deletions(self.deletions.era);
+        self.forget_deletions(self.deletions.era, usize::MAX);
     }
 
     fn set_contested_rows_aside(&mut self) {
@@ -155,19 +169,21 @@ impl Cell {
         self.propagate(ALIAS);
     }
 
-    /// Forgets the deletions that are not remembered in `era`.
-    fn forget_deletions(&mut self, era: i64) {
+    /// Forgets the deletions that are not remembered in `era`, and stops emptying their rows after `most`.
+    fn forget_deletions(&mut self, era: i64, most: usize) {
         let Some(table) = self.program.view.table() else {
             return;
         };
-        let limit = table.forgotten_by(era);
-
-        loop {
+        let (limit, mut taken) = (table.forgotten_by(era), 0);
+        self.deletions.lingering = Some(limit);
+        while taken <= most {
             let due = std::iter::from_fn(|| self.deletions.pop_until(limit));
             let mut rows = Vec::from_iter(due.take(STRIDE));
             if rows.is_empty() && !self.thaw_some_due(limit) {
+                self.deletions.lingering = None;
                 break;
             }
+            taken += rows.len();
             skewproof_slice::spend(rows.len());
             rows.iter()
                 .for_each(|&row| self.table(ALIAS).rows.prefetch(row));
@@ -205,12 +221,21 @@ impl Cell {
             let found = &mut [0; STRIDE];
             let found = self.target(ALIAS).0.table_mut().locate(rows, found);
             if self.deletions.is_whole {
+                self.empty_forgotten(found);
                 self.merge_records(found, rows);
             } else {
                 self.merge_history(found, rows);
             }
         }
         self.propagate(ALIAS);
+    }
+
+    /// Empties those of `rows` whose deletions are forgotten. They keep their places in the queue.
+    fn empty_forgotten(&mut self, rows: &[u32]) {
+        if let Some(limit) = self.deletions.lingering {
+            let is_forgotten = |row: &u32| self.deleted_at(*row).is_some_and(|era| era <= limit);
+            self.empty(&Vec::from_iter(rows.iter().copied().filter(is_forgotten)));
+        }
     }
 
     /// Queues the deletions among rows that have just thawed.

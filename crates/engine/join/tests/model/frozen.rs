@@ -301,7 +301,7 @@ fn frozen_deletions_take_no_memory_and_are_forgotten_as_hot_ones_are() {
         let stamped = view.table().unwrap().stamp(&batch, version << 20, era);
         let inputs = program.project(0, &[stamped.unwrap()]);
         for cell in &mut cells {
-            cell.begin_era(era);
+            crate::deletions::forget_at_once(cell, era);
             cell.insert(&inputs);
             cell.begin_freezing(1.0);
             cell.freeze(usize::MAX);

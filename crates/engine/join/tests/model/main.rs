@@ -1,6 +1,7 @@
 //! Random views, records and histories, checked against nested loops.
 
 mod attached;
+mod deletions;
 mod draw;
 mod edges;
 mod frost;
