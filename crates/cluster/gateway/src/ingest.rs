@@ -143,7 +143,17 @@ impl Client {
     /// committed. Records that name their stream and columns must not be appended before that: the names
     /// may have passed to others, and nothing takes back an append.
     pub async fn confirm_names(&self, count: u64) -> Result<(), Refusal> {
-        let state = self.state_after_marker(&self.0.confirmations).await;
+        self.confirm_names_since(count, tokio::time::Instant::now()).await
+    }
+
+    /// Trial.
+    pub fn trace_confirmed(&self, count: u64, oldest: std::time::Duration, newest: std::time::Duration) {
+        tracing::trace!(target: "stages", count, oldest_us = oldest.as_micros(), newest_us = newest.as_micros(), "confirmed");
+    }
+
+    /// The same, for records that had all come by `since`.
+    pub async fn confirm_names_since(&self, count: u64, since: tokio::time::Instant) -> Result<(), Refusal> {
+        let state = self.state_since(&self.0.confirmations, since).await;
         (state.map(drop).map_err(|it| Refusal::Unknown(it.message)))
             .inspect_err(|refusal| self.count_records(count, Some(refusal)))
     }

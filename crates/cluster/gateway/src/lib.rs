@@ -136,7 +136,9 @@ struct Shared {
 }
 
 /// Takes the callers that wait for the next marker to be read back.
-type MarkerQueue = mpsc::Sender<oneshot::Sender<()>>;
+type MarkerQueue = mpsc::Sender<MarkerRequest>;
+/// The moment after which the marker must have been begun, and who waits for it.
+type MarkerRequest = (Instant, oneshot::Sender<()>);
 
 /// Something that must be polled for a [`Client`] to work. If one fails, the client is broken.
 pub type Task = BoxFuture<'static, anyhow::Result<()>>;
@@ -281,27 +283,56 @@ impl Client {
         }
     }
 
-    async fn log_markers(
-        self,
-        mut requests: mpsc::Receiver<oneshot::Sender<()>>,
-        spacing: Duration,
-    ) {
+    async fn log_markers(self, mut requests: mpsc::Receiver<MarkerRequest>, spacing: Duration) {
         // Wait until the follower has caught up. A marker that it read while catching up would get
         // no answer, and would be appended again only after a timeout.
         let control = &self.0.control;
         (control.until(|state| state.mark.offset > 0 || state.halted.is_some())).await;
         let (mut waiting, mut marker_due) = (Vec::new(), Instant::now());
+        let trial = std::env::var("TRIAL").unwrap_or_default();
+        let spacing = match std::env::var("TRIAL_SPACING") { Ok(ms) if !spacing.is_zero() => Duration::from_millis(ms.parse().unwrap()), _ => spacing };
+        let mut last_started = None;
         while requests.recv_many(&mut waiting, MAX_WAITING).await > 0 {
+            if trial == "skip" && !spacing.is_zero() {
+                waiting.drain(..).for_each(|(_, reader)| { let _ = reader.send(()); });
+                continue;
+            }
+            if trial == "overlap" && !spacing.is_zero() {
+                let (started, control, waiting) = (Instant::now(), control.clone(), std::mem::take(&mut waiting));
+                tokio::spawn(async move {
+                    let _ = control.command(Command::Marker).await;
+                    tracing::trace!(target: "stages", took_us = started.elapsed().as_micros(), "marked");
+                    waiting.into_iter().for_each(|(_, reader)| { let _ = reader.send(()); });
+                });
+                sleep_until(started + spacing).await;
+                continue;
+            }
+            let is_served = |(since, _): &mut MarkerRequest| trial == "since" && Some(*since) < last_started;
+            for (_, reader) in waiting.extract_if(.., is_served) {
+                let _ = reader.send(());
+            }
+            if waiting.is_empty() {
+                continue;
+            }
             let started = Instant::now();
+            last_started = Some(started);
             let may_ask = spacing.is_zero() && started < marker_due;
             let asking = timeout(timing::MARKER_INTERVAL, control.read_to_end());
             if !(may_ask && asking.await == Ok(true)) {
                 // A marker is never refused.
                 let _ = control.command(Command::Marker).await;
                 marker_due = started + timing::MARKER_INTERVAL;
+                tracing::trace!(target: "stages", took_us = started.elapsed().as_micros(), "marked");
             }
             // A reader that has given up needs no answer.
-            for reader in waiting.drain(..) {
+            if trial == "since" {
+                while let Ok(more) = requests.try_recv() { waiting.push(more); }
+                for (_, reader) in waiting.extract_if(.., |it| it.0 < started) { let _ = reader.send(()); }
+                if let Some(queue) = Some(if spacing.is_zero() { &self.0.markers } else { &self.0.confirmations }) {
+                    for left in waiting.drain(..) { let _ = queue.try_send(left); }
+                }
+            }
+            for (_, reader) in waiting.drain(..) {
                 let _ = reader.send(());
             }
             if started.elapsed() < spacing {
@@ -317,9 +348,13 @@ impl Client {
     }
 
     async fn state_after_marker(&self, queue: &MarkerQueue) -> Result<Arc<ControlState>, SqlError> {
+        self.state_since(queue, Instant::now()).await
+    }
+
+    async fn state_since(&self, queue: &MarkerQueue, since: Instant) -> Result<Arc<ControlState>, SqlError> {
         let marked = async {
             let (sender, receiver) = oneshot::channel();
-            queue.send(sender).await.ok()?;
+            queue.send((since, sender)).await.ok()?;
             receiver.await.ok()?;
             // The log may have been shortened while this gateway was down.
             let control = &self.0.control;

@@ -55,6 +55,7 @@ struct Decoded {
     room: Claim,
     stream: Arc<Stream>,
     records: Posted,
+    at: tokio::time::Instant,
 }
 
 /// A batch, and its place among those that wait for an answer.
@@ -209,13 +210,19 @@ impl Ingest {
     /// Hands batches to the log in order. All those that have come share the next marker.
     async fn submit_batches(&self, mut arrived: mpsc::UnboundedReceiver<Arrival>) {
         let (mut streams, mut group) = (BTreeSet::new(), Vec::new());
+        let mut groups = 0u64;
         while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
             let decoded = group.iter().filter_map(|it| it.0.as_ref().ok());
+            let (oldest, newest) = (decoded.clone().map(|it| it.at).min(), decoded.clone().map(|it| it.at).max());
             let count = decoded.map(|it| it.records.request.count()).sum();
             let confirmed = match count {
                 0 => Ok(()),
-                _ => self.client.confirm_names(count).await,
+                _ => self.client.confirm_names_since(count, newest.unwrap()).await,
             };
+            groups += 1;
+            if groups % 16 == 0 && let Some(oldest) = oldest {
+                self.client.trace_confirmed(count, oldest.elapsed(), newest.unwrap().elapsed());
+            }
             for (batch, place) in std::mem::take(&mut group) {
                 place.send(match (batch, confirmed.clone()) {
                     (Ok(batch), Ok(())) => self.take(batch, &mut streams).await,
@@ -271,6 +278,7 @@ impl Ingest {
             room: body.room,
             stream,
             records,
+            at: tokio::time::Instant::now(),
         })
     }
 
