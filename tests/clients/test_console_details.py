@@ -52,6 +52,8 @@ def test_a_restart_is_named_and_an_overdue_answer_is_admitted(browser: Browser, 
         cluster.kill("router-0")
         cluster.revive("router-0")
         expect(page.locator("#nodes tr", has_text="restarted at")).to_contain_text("router-0")
+        page.reload()
+        expect(page.locator("#nodes tr", has_text="restarted at")).to_contain_text("router-0")
 
         page.locator("#sql textarea").fill("SELECT 1")
         page.get_by_role("button", name="Follow").click()

@@ -1,10 +1,10 @@
-//! The nodes that have been silent for so long that nothing else remembers them. Only operators need this.
+//! The nodes that have been restarted, or silent for so long that nothing else remembers them. Only operators need this.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, timing};
+use skewproof_control::{ControlState, Node, timing};
 use skewproof_net::GoneNode;
 
 use crate::liveness::Liveness;
@@ -16,6 +16,8 @@ const LISTED_FOR: Duration = Duration::from_secs(24 * 3600);
 #[derive(Default)]
 pub struct Roll {
     alive_at: BTreeMap<Arc<str>, Duration>,
+    /// When each process was first heard, if another had had its name before.
+    restarted_at: BTreeMap<Node, Option<Duration>>,
     next_call: Duration,
 }
 
@@ -25,6 +27,12 @@ impl Roll {
         let now = liveness.now;
         if now >= self.next_call {
             self.next_call = now + ROLL_CALL_INTERVAL;
+            let restarted_at = liveness.all().map(|(node, _)| {
+                let known = self.restarted_at.get(node).copied();
+                let is_successor = self.alive_at.contains_key(&node.name);
+                (node.clone(), known.unwrap_or(is_successor.then_some(now)))
+            });
+            self.restarted_at = restarted_at.collect();
             let alive = liveness
                 .all()
                 .filter(|(node, it)| !liveness.is_dead(node) && !it.report.is_leaving);
@@ -35,6 +43,12 @@ impl Roll {
         for member in members.filter(|it| it.draining && !liveness.is_leaving(&it.node)) {
             self.alive_at.remove(&member.node.name);
         }
+    }
+
+    /// How long ago `node` took the place of another of its name, if that was in the last day.
+    pub fn since_restart(&self, node: &Node, now: Duration) -> Option<Duration> {
+        let since = now.saturating_sub((*self.restarted_at.get(node)?)?);
+        (since < LISTED_FOR).then_some(since)
     }
 
     /// Those that have long been silent.

@@ -55,6 +55,8 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 condition(state, liveness, &views.drains, node, &heard.report)
             }
             .into(),
+            seconds_since_restart: (liveness.roll.since_restart(node, liveness.now))
+                .map(|it| it.as_secs_f64()),
             cpu_seconds: heard.usage.cpu_seconds,
             memory_bytes: heard.usage.memory_bytes,
             version: match node.role {

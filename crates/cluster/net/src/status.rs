@@ -64,6 +64,8 @@ pub struct NodeStatus {
     pub address: String,
     /// `up`, `joining`, `standby`, `draining`, `drained`, `slow`, `cut off` or `silent`.
     pub state: String,
+    /// The time since it took the place of an earlier node of its name, if that was in the last day.
+    pub seconds_since_restart: Option<f64>,
     /// CPU time used since the process started.
     pub cpu_seconds: f64,
     /// Resident memory that it shares with no other process.

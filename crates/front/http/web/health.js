@@ -15,11 +15,12 @@ export const missing = ({ gone, time }) => gone.filter(({ node, seconds }) => !(
 /** By each node's name: its CPU time at the last poll, when it was last up, and when it was lost if it has been restarted. */
 const runs = new Map();
 
-/** A node that is restarted at once is never silent, but its CPU time begins again. */
+/** The coordinator remembers restarts, except its own. That one shows when its CPU time begins again. */
 export function noteRestarts({ nodes, time }) {
-  for (const { node, cpu_seconds: cpu } of nodes.filter((it) => !isDown(it))) {
+  for (const { node, cpu_seconds: cpu, seconds_since_restart: since } of nodes.filter((it) => !isDown(it))) {
     const last = runs.get(node);
-    runs.set(node, { cpu, time, lostAt: cpu < last?.cpu ? last.time : last?.lostAt });
+    const lostAt = cpu < last?.cpu ? last.time : (last?.lostAt ?? (since === null ? undefined : time - since));
+    runs.set(node, { cpu, time, lostAt });
   }
 }
 
