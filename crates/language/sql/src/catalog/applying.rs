@@ -23,7 +23,9 @@ pub fn definitions(catalog: &Catalog) -> Result<Vec<String>, SqlError> {
     let companions = with_topics.flat_map(|it| topic::companions(it).map(|(name, _)| name));
     let inner = catalog.views().flat_map(|it| it.inner_views()).cloned();
     let unasked = BTreeSet::from_iter(companions.chain(inner).chain([OUTBOX.into()]));
-    let streams = catalog.streams().filter(|it| !unasked.contains(&it.name));
+    let streams = catalog
+        .listed_streams()
+        .filter(|it| !unasked.contains(&it.name));
     let mut all = Vec::from_iter(streams.map(|it| it.sql.clone()));
     for view in catalog
         .views()

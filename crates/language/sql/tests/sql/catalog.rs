@@ -393,3 +393,17 @@ fn a_subquery_that_aggregates_is_an_inner_view_which_goes_with_its_view() {
     );
     assert!(catalog.apply(&view).is_err());
 }
+
+#[test]
+fn a_table_on_a_topic_is_dumped_without_its_companions() -> Result<(), SqlError> {
+    let create =
+        "CREATE TABLE t (k INT PRIMARY KEY) WITH (kafka_topic = 't', kafka_brokers = 'a:1')";
+    let mut catalog = Catalog::default();
+    catalog.apply(create)?;
+    let dump = skewproof_sql::definitions(&catalog)?;
+    assert_eq!(dump.len(), 1, "{dump:?}");
+    let needed = |it| skewproof_sql::statements_for(it, &dump[0], |_| true, || Ok(()));
+    let empty = Catalog::default();
+    assert_eq!((needed(&catalog)?.len(), needed(&empty)?.len()), (0, 1));
+    Ok(())
+}
