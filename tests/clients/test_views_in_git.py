@@ -100,6 +100,10 @@ def test_a_dump_has_no_secrets_changes_nothing_and_rebuilds_a_cluster(tmp_path: 
         dump.write_text(text)
         assert "hook: webhook has no value yet" in command(cluster, "apply", dump).stderr
         dump.write_text(text.replace("webhook = 'hidden'", f"webhook = '{webhook.base}/hush'").replace("'hidden'", "'Key: hush'"))
+        right = dump.read_text()
+        dump.write_text(right.replace("headers =", "headers"))
+        assert "Line: " in (error := command(cluster, "apply", dump).stderr) and "hush" not in error
+        dump.write_text(right.replace("CREATE SINK", "CREATE /* ours */ SINK"))
         assert "hush" not in str(apply(cluster, dump))
         assert command(cluster, "dump").stdout == text
 

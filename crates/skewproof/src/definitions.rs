@@ -120,7 +120,8 @@ pub async fn apply(args: ApplyArgs) -> Result<()> {
         .await
         .context("nothing was changed")?;
     for (done, statement) in statements.iter().enumerate() {
-        output::say(format_args!("{};\n", printable(statement)));
+        let shown = skewproof_sql::without_secrets(statement).map_err(|it| anyhow!(it.message))?;
+        output::say(format_args!("{shown};\n"));
         if !args.dry_run {
             let failed = || format!("that statement failed, after {done} had been carried out");
             run(&connection, statement).await.with_context(failed)?;
@@ -132,15 +133,4 @@ pub async fn apply(args: ApplyArgs) -> Result<()> {
         statements.len()
     ));
     Ok(())
-}
-
-/// A sink's options may hold secrets, and this output often ends in a shared log.
-fn printable(statement: &str) -> &str {
-    let is_sink = |it: &&str| {
-        it.split_whitespace()
-            .nth(1)
-            .is_some_and(|it| it.eq_ignore_ascii_case("sink"))
-    };
-    let head = statement.split_once('(').map(|it| it.0).filter(is_sink);
-    head.unwrap_or(statement)
 }

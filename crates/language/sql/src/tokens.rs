@@ -18,6 +18,27 @@ pub(crate) struct Source<'a> {
 impl Source<'_> {
     /// Runs `grammar`, which must consume the whole statement.
     pub fn parse<T>(
+        self,
+        grammar: impl FnOnce(&mut Parser) -> Result<T, Unparsed>,
+    ) -> Result<T, SqlError> {
+        let may_hold_secrets = self.is_about_a_sink();
+        self.run(grammar).map_err(|mut error| {
+            if may_hold_secrets
+                && let Some((expected, found)) = error.message.split_once(", found: ")
+                && let Some((_, place)) = found.rsplit_once(" at Line: ")
+            {
+                error.message = format!("{expected} at Line: {place}");
+            }
+            error
+        })
+    }
+
+    fn is_about_a_sink(&self) -> bool {
+        matches!(&self.tokens[..], [verb, noun, ..]
+            if (is_word(verb, "CREATE") || is_word(verb, "ALTER")) && is_word(noun, "SINK"))
+    }
+
+    fn run<T>(
         mut self,
         grammar: impl FnOnce(&mut Parser) -> Result<T, Unparsed>,
     ) -> Result<T, SqlError> {
@@ -36,6 +57,16 @@ impl Source<'_> {
             }
         })
     }
+}
+
+/// One statement, as a shared log may show it: a sink's ends before its options, which may hold secrets.
+pub fn without_secrets(statement: &str) -> Result<&str, SqlError> {
+    let sink = split(statement)?.pop().filter(Source::is_about_a_sink);
+    let mut tokens = sink.iter().flat_map(|it| &it.tokens);
+    Ok(match tokens.find(|it| it.token == Token::LParen) {
+        Some(options) => Cursor::new(statement).advance(options.span.start),
+        None => statement,
+    })
 }
 
 /// Parses one query.
