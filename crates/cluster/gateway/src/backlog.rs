@@ -98,10 +98,9 @@ impl Backlog {
         (self.rationed_until_ms).store(until.as_millis() as u64, Relaxed);
     }
 
-    /// Rations channels after one has been held for a view that lagged. What was applied before that wait
-    /// earns no credit, since the view may have been left out of it.
+    /// Rations channels after one has been held for a view that lagged.
     pub fn ration_afresh(&self) {
-        lock(&self.credit).age(Instant::now());
+        lock(&self.credit).restart(Instant::now());
         self.keep_rationing();
     }
 

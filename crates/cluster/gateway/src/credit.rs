@@ -76,10 +76,19 @@ impl Credit {
         }
     }
 
-    /// Lets it age until `now`, although nothing has been applied.
-    pub fn age(&mut self, now: Instant) {
-        if let Some((_, mark)) = self.applied.back() {
-            self.push(*mark, now);
+    /// Starts again from one burst, after a view has been waited for. What seemed to be applied last may have
+    /// taken that view until `now`, so the burst is smaller by that much.
+    pub fn restart(&mut self, now: Instant) {
+        let Some(&(at, mark)) = self.applied.back() else {
+            return;
+        };
+        let horizon = timing::INGEST_CREDIT_HORIZON;
+        let part = horizon.div_duration_f64(horizon + (now - at));
+        let burst = (self.bytes() as f64 * part) as u64 / BURSTS_A_CREDIT;
+        self.push(mark, now);
+        if self.bytes() < burst {
+            let all = mark.all - burst;
+            self.applied = [(now - horizon, Mark { all, ..mark }), (now, mark)].into();
         }
     }
 

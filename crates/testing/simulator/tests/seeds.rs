@@ -265,6 +265,11 @@ fn a_slow_worker_loses_its_cells_and_an_overloaded_one_keeps_them() {
 }
 
 #[test]
+fn a_flooded_view_that_is_left_behind_keeps_its_workers_busy() {
+    assert_covers(&run(Scenario::FloodedView, 0..16), &["batches held"]);
+}
+
+#[test]
 fn every_version_is_exact_while_nodes_hand_their_work_over() {
     assert_covers(
         &run(Scenario::Handover, 0..60),
