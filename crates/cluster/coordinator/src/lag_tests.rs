@@ -8,7 +8,7 @@ use skewproof_control::{
 };
 use skewproof_net::{Heartbeat, NodeReport, Usage, ViewWork};
 
-use super::LagMonitor;
+use super::{LagMonitor, Reported};
 use crate::Policy;
 use crate::liveness::Liveness;
 use crate::overflows::Remedy;
@@ -148,6 +148,24 @@ fn a_view_with_frozen_rows_is_left_to_work_off_a_backlog_that_cannot_grow() {
         fate(true, 1, false),
     ];
     assert_eq!(others, ["suspended"; 3]);
+}
+
+#[test]
+fn an_overloaded_view_goes_by_the_work_that_it_has_left() {
+    let judge = |is_overloaded, waited, left: Option<f64>| {
+        let reported = Reported {
+            is_overloaded,
+            waited: (Duration::from_secs_f64(waited), ""),
+            time_left: (Duration::from_secs_f64(left.unwrap_or_default()), ""),
+            has_unknown_work: left.is_none(),
+            ..Reported::default()
+        };
+        (reported.is_behind(), reported.has_caught_up())
+    };
+    assert_eq!(judge(true, 0.5, Some(2.5)), (true, false));
+    assert_eq!(judge(true, 9.0, Some(0.5)), (false, true));
+    assert_eq!(judge(true, 9.0, None), (true, false), "it is stuck");
+    assert_eq!(judge(false, 2.5, Some(9.0)), (false, false), "a stall");
 }
 
 #[test]

@@ -85,8 +85,10 @@ impl Cluster {
                     address: (*peer).into(),
                     since_round: u64::from(self.trickles) * self.round / 6,
                 });
+                let round = self.round * u64::from(!self.busy.contains(&&*node.name));
                 let report = NodeReport {
-                    round: self.round * u64::from(!self.busy.contains(&&*node.name)),
+                    round,
+                    ticks: 2 * round,
                     silent_peers: silent.collect(),
                     version: version(self.behind.contains(&&*node.name)),
                     member: members.find(|(_, it)| it.node == *node).map(|(id, _)| *id),
@@ -240,6 +242,15 @@ fn a_worker_that_misses_one_router_stays_while_that_is_judged_and_replaced() {
     assert_eq!(cluster.run(8), "r1");
     cluster.behind.clear();
     assert_eq!(cluster.run(100), "r1");
+}
+
+/// Every heartbeat here is a whole interval late, as on hosts that are short of CPU time.
+#[test]
+fn a_starved_worker_that_is_behind_goes_only_if_it_gets_no_turn_for_very_long() {
+    let mut cluster = Cluster::new(ALL, &[]);
+    (cluster.behind, cluster.busy) = (vec!["w1"], vec!["w1"]);
+    assert_eq!(cluster.run(100), "");
+    assert_eq!(cluster.run(30), "w1");
 }
 
 #[test]

@@ -40,6 +40,10 @@ use crate::store_access::StoreAccess;
 
 /// A healthy router may have read this many versions fewer than the leader when the log fails.
 const LEVEL_WITHIN: Version = 4;
+/// While hosts are short of CPU time, a worker is not taken to be cut off until its thread has come round to
+/// its messages this often in vain, or has had this long to. See journal/bug-needless-evictions.md.
+const TICKS_TO_CUT_OFF: u64 = 16;
+const STARVED_CUT_OFF_AFTER: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub struct Liveness {
@@ -73,10 +77,20 @@ pub struct Heard {
     hung_up: bool,
     /// When it last made progress, was busy, or was level with its peers.
     kept_up_at: Duration,
+    /// A worker's ticks at that time.
+    kept_up_ticks: u64,
     /// When a worker's thread was last seen to have come round to its messages.
     ticked_at: Duration,
     quarantined_until: Duration,
     last_quarantine: Duration,
+}
+
+impl Heard {
+    /// Whether a worker that is behind has had too few turns to tell why.
+    fn may_lack_turns(&self) -> bool {
+        self.report.ticks < self.kept_up_ticks.saturating_add(TICKS_TO_CUT_OFF)
+            && self.at < self.kept_up_at + STARVED_CUT_OFF_AFTER
+    }
 }
 
 impl Liveness {
@@ -121,7 +135,7 @@ impl Liveness {
             heard.quarantined_until = now;
         }
         if report.busy || report.version > heard.report.version {
-            heard.kept_up_at = now;
+            (heard.kept_up_at, heard.kept_up_ticks) = (now, report.ticks);
         }
         if report.ticks != heard.report.ticks {
             heard.ticked_at = now;
@@ -205,6 +219,15 @@ impl Liveness {
         if members.values().filter(is_held_up).count() * 2 > members.len() {
             self.probes_excused_until = now + timing::PROBES_EXCUSED_FOR;
         }
+        self.quarantine_those_behind(state);
+        let mut links = std::mem::take(&mut self.links);
+        links.review(state, self);
+        self.links = links;
+    }
+
+    fn quarantine_those_behind(&mut self, state: &ControlState) {
+        let (now, members) = (self.now, &state.layout.workers);
+        let are_starved = self.excusable_delay() > timing::SUSPECT_AFTER;
         let mut received = Vec::from_iter(members.iter().map(|(id, m)| self.received(*id, m)));
         received.sort_unstable();
         let usual = received
@@ -231,10 +254,13 @@ impl Liveness {
                 Role::Coordinator | Role::Gateway => None,
             };
             if expected.is_none_or(|version| heard.report.version >= version) {
-                heard.kept_up_at = now;
+                (heard.kept_up_at, heard.kept_up_ticks) = (now, heard.report.ticks);
             } else if heard.at > heard.kept_up_at + timing::with_grace(timing::CUT_OFF_AFTER)
                 && now >= heard.quarantined_until
-                && (node.role != Role::Router || some_router_keeps_up)
+                && match node.role {
+                    Role::Router => some_router_keeps_up,
+                    _ => !(are_starved && heard.may_lack_turns()),
+                }
                 && (heard.at > heard.kept_up_at + timing::CUT_OFF_BESIDE_BAD_LINK_AFTER
                     || !self.links.may_blame_a_router_for(node))
             {
@@ -243,9 +269,6 @@ impl Liveness {
                 heard.quarantined_until = now + heard.last_quarantine;
             }
         }
-        let mut links = std::mem::take(&mut self.links);
-        links.review(state, self);
-        self.links = links;
     }
 
     /// When versions resume after a pause, the routers that were level before it get their full time
