@@ -126,5 +126,5 @@ before it returns. It then needs a run of the fault scenarios.
 at once for silence, and 2,891 evictions followed. At a load of 85 to 177 the cluster failed even to start, once on the old code and three times on the new
 (once with loopback capped at 1 Gbit/s): workers were admitted, made no progress for 3 s, and were evicted. Each such change is a layout that every
 worker must decode, which slows them further. So a worker now applies all the patches that are waiting before it decodes one layout, and admissions come in
-batches, 0.1 s apart at that size. It then started in 6 s at a load of 97, but so did the old code a moment later, and at 119 it took a minute of evictions. **This is not cured.** It did not show on [200 VMs](separate-machines.md#a-third-visit).
+batches, 0.1 s apart at that size. It then started in 6 s at a load of 97, but so did the old code a moment later, and at 119 it took a minute of evictions. Evictions for making no progress [were cured later](bug-needless-evictions.md#workers-that-get-no-turn). It did not show on [200 VMs](separate-machines.md#a-third-visit).
 Another suspect is that each worker that is behind is sent a whole layout every 0.4 s.

@@ -31,4 +31,4 @@ With the excuse no router was, but the lead still changed four times, since a st
 The simulator's slow worker was replaced in each of 24 seeds. On a real cluster with Kafka, at 200,000 and 700,000 events/s, a worker at a tenth of its speed was not late enough for long enough to be replaced,
 and the worst seconds were 0.8 and 1.6 s. In the first of those settings, a paused router and a paused leader each cost 0.8 s. One of four workers that ran for 3 ms in every 100 under a costly view was evicted after about six seconds, and the view was exact. Each is one run on a busy host, with little state.
 
-**What remains.** A core that is slow but fully used passes for busy, and so does a sick worker that holds the hot key. A worker that is silent for over 1.5 s at a time is evicted and admitted again with no probation. None of this was run at 1,000 workers.
+**What remains.** A core that is slow but fully used passes for busy, and so does a sick worker that holds the hot key. A worker that is silent for over 1.5 s at a time is evicted and admitted again with no probation. No worker was made sick among 1,000.

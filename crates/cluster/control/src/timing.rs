@@ -376,13 +376,13 @@ pub const FRAME_INQUIRY_INTERVAL: Duration = Duration::from_millis(300);
 pub const MAX_INGEST_LAG: Duration = Duration::from_secs(3);
 /// Until they have waited this much longer, a request is first held for up to as long.
 pub const REQUESTS_HELD_FOR: Duration = Duration::from_secs(2);
-/// Channels need credit while saved records have waited this long.
+/// Channels begin to need credit when saved records have waited this long.
 pub const RATIONED_AFTER: Duration = Duration::from_secs(1);
 /// They may then have as much waiting as the workers have lately applied in this time.
 pub const INGEST_CREDIT_HORIZON: Duration = Duration::from_secs(2);
 /// How often input that is held looks for room.
 pub const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// Channels are refused too once nothing has been applied, or their views have lagged, for this long.
+/// Channels are refused too once nothing has been applied for this long.
 pub const CHANNELS_HELD_FOR: Duration = Duration::from_secs(10);
 /// A statement fails if the control log has not answered in this time.
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);

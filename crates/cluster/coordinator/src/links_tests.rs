@@ -248,6 +248,8 @@ fn a_worker_that_misses_one_router_stays_while_that_is_judged_and_replaced() {
 #[test]
 fn a_starved_worker_that_is_behind_goes_only_if_it_gets_no_turn_for_very_long() {
     let mut cluster = Cluster::new(ALL, &[]);
+    let others = (cluster.nodes.iter_mut()).filter(|it| it.role != Role::Worker);
+    (others.zip(2..)).for_each(|(node, process)| node.incarnation = process);
     (cluster.behind, cluster.busy) = (vec!["w1"], vec!["w1"]);
     assert_eq!(cluster.run(100), "");
     assert_eq!(cluster.run(30), "w1");
