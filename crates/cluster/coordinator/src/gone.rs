@@ -46,9 +46,9 @@ impl Roll {
     }
 
     /// How long ago `node` took the place of another of its name, if that was in the last day.
-    pub fn since_restart(&self, node: &Node, now: Duration) -> Option<Duration> {
+    pub fn seconds_since_restart(&self, node: &Node, now: Duration) -> Option<f64> {
         let since = now.saturating_sub((*self.restarted_at.get(node)?)?);
-        (since < LISTED_FOR).then_some(since)
+        (since < LISTED_FOR).then_some(since.as_secs_f64())
     }
 
     /// Those that have long been silent.

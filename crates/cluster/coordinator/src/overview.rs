@@ -35,11 +35,8 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
     let listed = BTreeSet::from_iter(liveness.all().map(|(node, _)| &*node.name));
     let gone = liveness.roll.gone(liveness.now);
     status.gone = gone.filter(|it| !listed.contains(&*it.node)).collect();
-    let living = liveness
-        .all()
-        .map(|(node, _)| node)
-        .filter(|node| !liveness.is_dead(node));
-    let living: BTreeSet<_> = living.map(|node| &node.name).collect();
+    let living = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
+    let living: BTreeSet<_> = living.map(|(node, _)| &node.name).collect();
     for (node, heard) in liveness.all() {
         let dead = liveness.is_dead(node);
         if dead && living.contains(&node.name) {
@@ -55,8 +52,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
                 condition(state, liveness, &views.drains, node, &heard.report)
             }
             .into(),
-            seconds_since_restart: (liveness.roll.since_restart(node, liveness.now))
-                .map(|it| it.as_secs_f64()),
+            seconds_since_restart: liveness.roll.seconds_since_restart(node, liveness.now),
             cpu_seconds: heard.usage.cpu_seconds,
             memory_bytes: heard.usage.memory_bytes,
             version: match node.role {
