@@ -11,8 +11,9 @@ use skewproof_follower::{home_of, placed_as};
 use skewproof_input::{Producer, Receipt, Records, Refusal, Request, Saving, affinity_of, pack};
 use skewproof_log::{Log, Partition};
 use skewproof_query::{DELETED, SqlError, Stream};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
+use crate::markers::Need;
 use crate::{Client, Via, halted};
 
 fn dropped() -> Refusal {
@@ -143,9 +144,15 @@ impl Client {
     /// committed. Records that name their stream and columns must not be appended before that: the names
     /// may have passed to others, and nothing takes back an append.
     pub async fn confirm_names(&self, count: u64) -> Result<(), Refusal> {
-        let state = self.state_after_marker(&self.0.confirmations).await;
-        (state.map(drop).map_err(|it| Refusal::Unknown(it.message)))
+        (self.confirm_names_since(Instant::now()).await.map(drop))
             .inspect_err(|refusal| self.count_records(count, Some(refusal)))
+    }
+
+    /// The same for records that had come by `since`. Those that came before the moment that it returns are
+    /// confirmed too. If it fails, the caller must [count](Self::count_records) them.
+    pub async fn confirm_names_since(&self, since: Instant) -> Result<Instant, Refusal> {
+        let marked = self.after_marker(Need::Records, since).await;
+        (marked.map(|(_, begun)| begun)).map_err(|it| Refusal::Unknown(it.message))
     }
 
     /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
@@ -236,7 +243,9 @@ impl Client {
     /// been meant for a new stream with the same name. Only a marker that is appended afterwards can
     /// show that: this gateway's clock would not notice if its machine had been suspended.
     pub async fn settle(&self, submitted: Vec<Submitted>) -> Vec<Result<Receipt, Refusal>> {
-        let mut marker = pin!(maybe_done(self.state_after_marker(&self.0.confirmations)));
+        let marker =
+            async { Ok::<_, SqlError>(self.after_marker(Need::Records, Instant::now()).await?.0) };
+        let mut marker = pin!(maybe_done(marker));
         let (mut outcomes, mut saved) = (Vec::with_capacity(submitted.len()), 0);
         for Submitted {
             stream,
@@ -267,7 +276,8 @@ impl Client {
         outcomes
     }
 
-    pub(crate) fn count_records(&self, count: u64, refusal: Option<&Refusal>) {
+    /// Counts records as saved, or as refused for this reason.
+    pub fn count_records(&self, count: u64, refusal: Option<&Refusal>) {
         let mut report = self.0.endpoint.report();
         let admission = report.admission.get_or_insert_default();
         match refusal {

@@ -35,6 +35,7 @@ mod hedging;
 mod ingest;
 mod lag;
 mod lanes;
+mod markers;
 mod memory;
 mod overload;
 mod pins;
@@ -70,7 +71,7 @@ use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
 use skewproof_query::{Catalog, PlainView, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, Pace, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::backlog::Backlog;
 use crate::backoff::Backoff;
@@ -78,6 +79,7 @@ use crate::connections::Connections;
 pub use crate::connections::{ConnectionList, Registration};
 pub use crate::errors::ErrorSource;
 pub use crate::lag::ViewHealth;
+use crate::markers::Need;
 pub use crate::memory::ReadMemory;
 use crate::pins::{Pin, Pinned, Pins};
 pub use crate::pools::{MAX_TREE_BYTES, Pools};
@@ -118,7 +120,7 @@ struct Shared {
     appender: Appender,
     backlog: Arc<Backlog>,
     markers: MarkerQueue,
-    /// The same for saved records, whose markers are spaced out because they never stop coming.
+    /// The same for saved records. It may be the same queue.
     confirmations: MarkerQueue,
     /// The writes that their commits no longer wait for.
     abandoned: transaction::Writes,
@@ -136,7 +138,7 @@ struct Shared {
 }
 
 /// Takes the callers that wait for the next marker to be read back.
-type MarkerQueue = mpsc::Sender<oneshot::Sender<()>>;
+type MarkerQueue = mpsc::Sender<markers::Request>;
 
 /// Something that must be polled for a [`Client`] to work. If one fails, the client is broken.
 pub type Task = BoxFuture<'static, anyhow::Result<()>>;
@@ -192,6 +194,7 @@ impl Client {
         let (control, follower) = Control::new(log, endpoint.clone());
         let log = control.log();
         log.prepare(Topic::Input);
+        let is_end_certain = log.is_end_certain();
         let backlog = Arc::new(Backlog::new(log));
         let (writer, agreed) = (endpoint.clone(), control.clone());
         let (appender, appending) = Appender::new(backlog.clone(), move || Stamp {
@@ -199,7 +202,18 @@ impl Client {
             time_micros: agreed.state().believable(writer.host().wall_micros()),
         });
         let (markers, waiting) = mpsc::channel(MAX_WAITING);
-        let (confirmations, unconfirmed) = mpsc::channel(MAX_WAITING);
+        let mut queues = vec![waiting];
+        // Where reads need markers too, records share them: two at once would take turns in Kafka's client.
+        let mut confirmations = markers.clone();
+        if is_end_certain {
+            let (own, unconfirmed) = mpsc::channel(MAX_WAITING);
+            confirmations = own;
+            queues.push(unconfirmed);
+        }
+        let marking = queues
+            .into_iter()
+            .map(|it| markers::log(control.clone(), it));
+        let marking = futures::future::join_all(marking);
         let (subscribers, requests): (_, Vec<_>) = (0..=lanes::PRODUCERS_TASK)
             .map(|_| mpsc::unbounded_channel())
             .unzip();
@@ -231,11 +245,9 @@ impl Client {
             appending: transaction::Writes::default(),
         };
         let client = Self(Arc::new(shared));
-        let marking = |queue, spacing| client.clone().log_markers(queue, spacing).map(Ok).boxed();
         let tasks = [
             client.clone().listen(follower, inbox).boxed(),
-            marking(waiting, Duration::ZERO),
-            marking(unconfirmed, timing::CONFIRMATION_SPACING),
+            marking.map(|_| Ok(())).boxed(),
             client.clone().log_batches().map(Ok).boxed(),
             client.clone().renew_views().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
@@ -281,61 +293,49 @@ impl Client {
         }
     }
 
-    async fn log_markers(
-        self,
-        mut requests: mpsc::Receiver<oneshot::Sender<()>>,
-        spacing: Duration,
-    ) {
-        // Wait until the follower has caught up. A marker that it read while catching up would get
-        // no answer, and would be appended again only after a timeout.
-        let control = &self.0.control;
-        (control.until(|state| state.mark.offset > 0 || state.halted.is_some())).await;
-        let (mut waiting, mut marker_due) = (Vec::new(), Instant::now());
-        while requests.recv_many(&mut waiting, MAX_WAITING).await > 0 {
-            let started = Instant::now();
-            let may_ask = spacing.is_zero() && started < marker_due;
-            let asking = timeout(timing::MARKER_INTERVAL, control.read_to_end());
-            if !(may_ask && asking.await == Ok(true)) {
-                // A marker is never refused.
-                let _ = control.command(Command::Marker).await;
-                marker_due = started + timing::MARKER_INTERVAL;
-            }
-            // A reader that has given up needs no answer.
-            for reader in waiting.drain(..) {
-                let _ = reader.send(());
-            }
-            if started.elapsed() < spacing {
-                sleep_until(started + spacing).await;
-            }
-        }
-    }
-
     /// The control state, at least as new as when this was called.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
-        let state = self.state_after_marker(&self.0.markers).await?;
+        let (state, _) = self.after_marker(Need::Read, Instant::now()).await?;
         Ok(self.after_any_fall(state).await)
     }
 
-    async fn state_after_marker(&self, queue: &MarkerQueue) -> Result<Arc<ControlState>, SqlError> {
+    /// The control state after a marker that was begun no earlier than `since`, and when it was begun.
+    async fn after_marker(
+        &self,
+        need: Need,
+        since: Instant,
+    ) -> Result<(Arc<ControlState>, Instant), SqlError> {
+        let queue = match need {
+            Need::Read => &self.0.markers,
+            Need::Records => &self.0.confirmations,
+        };
         let marked = async {
-            let (sender, receiver) = oneshot::channel();
-            queue.send(sender).await.ok()?;
-            receiver.await.ok()?;
+            let (answer, receiver) = oneshot::channel();
+            queue
+                .send(markers::Request {
+                    need,
+                    since,
+                    answer,
+                })
+                .await
+                .ok()?;
+            let begun = receiver.await.ok()?;
             // The log may have been shortened while this gateway was down.
             let control = &self.0.control;
             let is_usable =
                 |state: &ControlState| state.head() > 0 && control.is_log_confirmed(state);
-            Some((control.until(|state| is_usable(state) || state.halted.is_some())).await)
+            let state = control.until(|state| is_usable(state) || state.halted.is_some());
+            Some((state.await, begun))
         };
         halted(&self.0.control.state())?;
         let state = timeout(timing::LOG_DEADLINE, marked).await.ok().flatten();
-        let state = state.ok_or_else(|| {
+        let (state, begun) = state.ok_or_else(|| {
             match self.0.control.is_log_confirmed(&self.0.control.state()) {
                 true => unavailable("the control log does not answer"),
                 false => unavailable(LOG_UNCONFIRMED),
             }
         })?;
-        halted(&state).map(|()| state)
+        halted(&state).map(|()| (state, begun))
     }
 
     async fn command(&self, command: Command) -> Result<(), SqlError> {

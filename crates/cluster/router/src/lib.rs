@@ -482,6 +482,10 @@ impl Router {
         let is_behind = |view| self.deferred.has(view);
         let age_us = || (self.endpoint.host().wall_micros()).saturating_sub(cut.time_micros);
         tracing::trace!(target: "stages", version = cut.version, age_us = age_us(), "closed");
+        let logged = || (partitions.iter().flat_map(|it| &it.entries)).map(Fresh::logged_micros);
+        let oldest_us = || logged().min().map(|at| cut.time_micros.saturating_sub(at));
+        let newest_us = || logged().max().map(|at| cut.time_micros.saturating_sub(at));
+        tracing::trace!(target: "stages", oldest_us = oldest_us(), newest_us = newest_us(), "entries");
         let (frames, deferred) = self.framer.frames(layout, cut, &partitions, is_behind)?;
         let sent = skewproof_net::send_frames(&self.endpoint, layout, frames.0, &frames.1);
         tracing::trace!(target: "stages", version = cut.version, age_us = age_us(), "routed");

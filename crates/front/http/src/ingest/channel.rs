@@ -24,7 +24,7 @@ use skewproof_gateway::{Carried, Posted, Submitted, Via};
 use skewproof_query::Stream;
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::{Head, Ingest, Parameters, check_producer, check_right};
 use crate::body::{MAX_BODY_BYTES, Portions};
@@ -55,6 +55,8 @@ struct Decoded {
     room: Claim,
     stream: Arc<Stream>,
     records: Posted,
+    /// All its bytes had come by then.
+    came_at: Instant,
 }
 
 /// A batch, and its place among those that wait for an answer.
@@ -206,22 +208,30 @@ impl Ingest {
         }
     }
 
-    /// Hands batches to the log in order. All those that have come share the next marker.
+    /// Hands batches to the log in order, each after the first marker that was begun since it came.
     async fn submit_batches(&self, mut arrived: mpsc::UnboundedReceiver<Arrival>) {
         let (mut streams, mut group) = (BTreeSet::new(), Vec::new());
         while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
-            let decoded = group.iter().filter_map(|it| it.0.as_ref().ok());
-            let count = decoded.map(|it| it.records.request.count()).sum();
-            let confirmed = match count {
-                0 => Ok(()),
-                _ => self.client.confirm_names(count).await,
-            };
+            // When the last marker was begun. If it has failed, the rest of the group wait for no other.
+            let mut marked = Ok(None);
             for (batch, place) in std::mem::take(&mut group) {
-                place.send(match (batch, confirmed.clone()) {
-                    (Ok(batch), Ok(())) => self.take(batch, &mut streams).await,
-                    (Ok(_), Err(refusal)) => Err(refusal.into()),
-                    (Err(rejection), _) => Err(rejection),
-                });
+                let taken = async {
+                    let batch: Decoded = batch?;
+                    let count = batch.records.request.count();
+                    if count > 0 {
+                        if matches!(marked, Ok(begun) if begun <= Some(batch.came_at)) {
+                            marked = self
+                                .client
+                                .confirm_names_since(batch.came_at)
+                                .await
+                                .map(Some);
+                        }
+                        (marked.clone())
+                            .inspect_err(|it| self.client.count_records(count, Some(it)))?;
+                    }
+                    self.take(batch, &mut streams).await
+                };
+                place.send(taken.await);
             }
         }
     }
@@ -271,6 +281,7 @@ impl Ingest {
             room: body.room,
             stream,
             records,
+            came_at: Instant::now(),
         })
     }
 
