@@ -265,3 +265,53 @@ fn a_large_slice_of_a_larger_cell_is_opened_by_its_index() {
     assert_eq!(world.grid.take_cost().rows_visited, 200);
     check(&world, &mut top);
 }
+
+#[test]
+fn a_tally_that_is_still_being_scanned_for_leaves_the_shared_lane_for_good() {
+    let mut world = world(|i| if i < 20 { 1000 } else { 1 });
+    world.grid.limits.rows_scanned = 20;
+    let mut keyed = world.subscribe("SELECT * FROM v WHERE k = 7");
+    let mut most = world.subscribe("SELECT * FROM v ORDER BY most DESC, k LIMIT 10");
+    let mut total = world.subscribe("SELECT * FROM v ORDER BY total DESC, k LIMIT 10");
+    world.grid.seal(2);
+    world.grid.lags = true;
+    world.grid.round_trip = Duration::from_secs(1);
+    world.grid.advance(&mut world.standing).expect("no faults");
+    assert!(total.read().is_empty());
+    assert_eq!(world.change_lanes(), 1);
+    world.grid.lags = false;
+    world.grid.limits = PageLimits::default();
+    // The crowd calls for a finer tally, and once it is far behind a coarser one takes over again.
+    let crowd = (10..2000).map(|k| record(k, 0, 0, 1700)).collect();
+    let leaders = (0..10).map(|k| record(k, 0, 0, 1_000_000)).collect();
+    for (rows, versions) in [(Vec::new(), 1), (crowd, 10), (leaders, 200)] {
+        world.insert("a", rows);
+        for _ in 0..versions {
+            world.insert("a", vec![record(0, 0, 1, 1)]);
+            world.publish();
+            world.advance_apart().expect("no faults");
+            assert_eq!(world.change_lanes(), 0);
+        }
+        for reader in [&mut keyed, &mut most, &mut total] {
+            check(&world, reader);
+        }
+    }
+}
+
+#[test]
+fn a_panel_leaves_the_shared_lane_once_one_version_changes_very_many_of_its_rows() {
+    let mut world = World::new("SELECT g, k, count(*) AS n FROM a JOIN c ON g = cg GROUP BY g, k");
+    let event = |g| record(g, 0, 0, 0)[..2].to_vec();
+    world.insert("a", (0..30_000).map(|k| record(k, 1, 0, 0)).collect());
+    world.insert("a", (0..3_000).map(|k| record(k, 2, 0, 0)).collect());
+    world.insert("c", vec![event(1), event(2)]);
+    let mut panels = [1, 2].map(|g| world.subscribe(&format!("SELECT * FROM v WHERE g = {g}")));
+    world.publish();
+    for (g, moves) in [(2, 0), (1, 1), (2, 0), (1, 0)] {
+        world.insert("c", vec![event(g)]);
+        world.publish();
+        assert_eq!(world.change_lanes(), moves);
+        world.advance_apart().expect("no faults");
+        panels.iter_mut().for_each(|panel| check(&world, panel));
+    }
+}
