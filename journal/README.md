@@ -251,6 +251,7 @@ These twelve explain most of the design. Read them in this order.
 - [Checking the list a fourth time](checking-the-list-a-fourth-time.md): random faults found no loss, and reading and following the operator's pages found about forty bugs.
 - [Checking the list a fifth time](checking-the-list-a-fifth-time.md): the last build's histories, the outside reproductions, and what the last fixes cost.
 - [Checking every mechanism at once](checking-every-mechanism.md): frozen rows, sinks and shared views, under faults that are drawn from a seed.
+- [Checking commits, pages and sick nodes](checking-commits-and-sick-nodes.md): both logs, transfers, a real Alertmanager, and a reader of a range that was wrong after a handover.
 - [Checking the fixes for the known losses](checking-the-known-losses.md): 215 reproductions, and five finds in the new code.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
 

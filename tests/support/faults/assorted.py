@@ -32,7 +32,7 @@ AT_FDCWD, RENAME_EXCHANGE = -100, 2
 class Assorted:
     """Each public method is something that befalls the cluster, and returns once that is well again."""
 
-    def __init__(self, directory: Path, draw: random.Random) -> None:
+    def __init__(self, directory: Path, draw: random.Random, kafka: bool = True) -> None:
         self.clocks: dict[Host, Clock] = {}
 
         def lend_clocks(rig: Rig) -> None:
@@ -41,7 +41,11 @@ class Assorted:
         os.environ.update(SKEWPROOF_WORKER_THREADS="2", SKEWPROOF_HOT_LIMIT_KIB="8192")
         shuffle = ("--shuffle-plans-ms", 20_000) if draw.random() < 0.5 else ()
         self.trial = Trial(
-            directory, tuning=("--cut-interval-ms", 100, "--stride-ms", 300, *shuffle), prepare=lend_clocks, retention="1 hour"
+            directory,
+            kafka,
+            tuning=("--cut-interval-ms", 100, "--stride-ms", 300, *shuffle),
+            prepare=lend_clocks,
+            retention="1 hour",
         )
         self.directory, self.draw, self.rig, self.clients = directory, draw, self.trial.rig, self.trial.clients
         self.clients.rate = RATE / 20  # Until the views have been built.
@@ -53,6 +57,7 @@ class Assorted:
         self.clients.keep_sending_tickets()
         self.clients.keep_changing_rows()
         self.clients.keep_polling()
+        self.before_trimming()
         for stream in (*model.STREAMS, "tickets", "task_list"):
             self.clients.sql(f"ALTER STREAM {stream} SET (retention = '2 seconds')")
         self.clients.keep_altering()
@@ -60,6 +65,9 @@ class Assorted:
         print(
             f"{self.clients.journal.now():7.1f} the full rate begins; plans are {'shuffled' if shuffle else 'left to the cluster'}"
         )
+
+    def before_trimming(self) -> None:
+        """The place for a subclass to add views that need all the input."""
 
     def _drawn(self, role: str, crashes: list[str]) -> tuple[Host, str]:
         host = self.draw.choice([self.trial.victim(role), *self.rig.all(role)])

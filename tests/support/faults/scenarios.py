@@ -11,6 +11,7 @@ from collections import Counter
 from support.history import journal
 from support.history.recorder import wait_until
 
+from .ailing import ailing
 from .assorted import assorted
 from .clocks import wrong_clock
 from .folders import reused_folder
@@ -284,4 +285,5 @@ SCENARIOS = {
 }
 # These take too long for CI.
 LONG_SCENARIOS = {"lasting": lasting, "assorted": assorted}
+LONG_SCENARIOS |= {"ailing": _with(ailing, kafka=True), "ailing-embedded": _with(ailing, kafka=False)}
 ALL_SCENARIOS = SCENARIOS | LONG_SCENARIOS

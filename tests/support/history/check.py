@@ -10,7 +10,7 @@ import math
 from collections import Counter, defaultdict
 from typing import NamedTuple
 
-from . import model, ranges, recent, sinks, tables, tickets
+from . import followed, incidents, ledger, model, ranges, recent, samples, sinks, tables, tickets
 from .freshness import staleness
 
 REFUSALS = (400, 404, 413, 415)
@@ -49,7 +49,7 @@ class Check:
         self.statuses_and_errors((*FAULT_CLASSES, HALTED) if may_halt else FAULT_CLASSES)
         self.only_what_was_sent()
         newest_at = self.forward()
-        self.sights += self.pages()
+        self.sights += self.pages("sink") + self.pages("topic")
         self.exact(newest_at)
         self.times_never_fall()
         if not may_halt:
@@ -57,6 +57,11 @@ class Check:
             self.violations += tickets.violations(self.events["ticket"], self.events["count"], self.figures)
         self.violations += tables.violations(self.events["rows"], self.figures)
         self.violations += recent.violations(self.events["recent"], self.events["start"][0], self.prefixes, self.figures)
+        self.violations += ledger.violations(self.events["commit"], self.events["audit"], self.figures)
+        self.violations += ledger.sink_violations(self.delivered("books"), self.figures)
+        self.violations += samples.violations(self.events["samples"], self.events["batches"], self.figures)
+        self.violations += incidents.violations(self.events["incident"], self.events["page"], self.figures)
+        self.violations += followed.violations(self.events["topic"], self.events["followed"], self.figures)
         self.fresh(fresh_within)
 
     def broke(self, promise, what):
@@ -94,11 +99,14 @@ class Check:
             rows = [model.checked_columns(update["question"], row) for row in state.elements()]
             yield Sight(client, update["question"], version, rows, began, update["ended"], True)
 
-    def pages(self) -> list[Sight]:
-        changes, violations = sinks.in_order(self.events["delivery"])
+    def delivered(self, sink: str) -> list[list]:
+        changes, violations = sinks.in_order([it for it in self.events["delivery"] if it.get("sink", "sink") == sink])
         self.violations += violations
-        sights = [Sight("sink", sinks.QUESTION, *it, None, 0) for it in sinks.rows_at(changes, self.versions)]
-        self.figures.update({"versions of the sink checked": len(sights)} if sights else {})
+        return changes
+
+    def pages(self, sink: str) -> list[Sight]:
+        sights = [Sight(sink, sinks.QUESTION, *it, None, 0) for it in sinks.rows_at(self.delivered(sink), self.versions)]
+        self.figures.update({f"versions of the {sink} checked": len(sights)} if sights else {})
         return sights
 
     def one_prefix_for_each_version(self):

@@ -9,7 +9,15 @@
   ticket   ticket, size, manner, status, visible: a write of tickets.py
   count    ticket (null: all, at the end), rows
   rows     key, serial (null: deleted), and the rows of each relation of tables.py
-  delivery changes, each as sequence, version, diff and the row: what the receiver of sinks.py took
+  delivery sink, and changes, each as sequence, version, diff and the row: what the receiver of sinks.py took
+  commit   work, number, outcome: a transaction of ledger.py
+  audit    version, and the rows of each relation of ledger.py
+  samples  protocol, batch, status: a request of samples.py
+  batches  rows, is_final: what a view has of those samples
+  incident incident, status: a row of incidents.py came or went
+  page     incident, status: what Alertmanager told the pager
+  topic    written: how many events followed.py wrote to each partition
+  followed rows of its table
   recent   as a read, of the range of recent.py
   suspended client, message: a read of detours.py met a suspended view
   wrong_times after: most clocks were set to beyond this time, which the history does not reach

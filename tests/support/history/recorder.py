@@ -227,7 +227,7 @@ class Recorder:
 
         return wait_until(lambda: gateways(map(sees_more, self.probes)), seconds)
 
-    def settle(self):
+    def settle(self, last_reads=lambda: None):
         """Ends the input, gives the cluster time to show all of it to every client, and ends the history."""
         self.input_over.set()
         if wait_until(lambda: not any(thread.is_alive() for thread in self.sending)):
@@ -239,6 +239,7 @@ class Recorder:
                 wait_until(lambda: sorted(self.receiver.rows.copy()) == sorted(self.sql("SELECT * FROM paged")))
             if self.ticket_senders:
                 self._count_tickets()
+            last_reads()
         self.stop()
 
     def stop(self):

@@ -15,10 +15,14 @@ from .journal import Journal
 QUESTION = "few_jobs"
 
 
+def as_list(change: dict) -> list:
+    return [change["sequence"], change["version"], change["diff"], *change.get("row", {}).values()]
+
+
 class Receiver:
     """A web server at this address of the clients' machine. While it `is_down`, it takes nothing."""
 
-    def __init__(self, journal: Journal, address: str) -> None:
+    def __init__(self, journal: Journal, address: str, sink: str = "sink") -> None:
         receiver, self.is_down = self, False
         self.rows: Counter[tuple] = Counter()
         # In the order of their coming. Only the first is judged: a restored cluster starts anew under another.
@@ -31,10 +35,10 @@ class Receiver:
                 body = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
                 receiver.ids[body["id"]] = None
                 changes = body["changes"] if body["id"] == list(receiver.ids)[0] else []
-                changes = [[it["sequence"], it["version"], it["diff"], *it.get("row", {}).values()] for it in changes]
+                changes = list(map(as_list, changes))
                 if not (is_down := receiver.is_down):
                     with lock:
-                        journal.write("delivery", changes=changes)
+                        journal.write("delivery", sink=sink, changes=changes)
                         for sequence, _, diff, *row in changes:
                             receiver.rows[tuple(row)] += diff * (sequence not in taken)
                             taken.add(sequence)
@@ -47,9 +51,10 @@ class Receiver:
 
         server = ThreadingHTTPServer((address, 0), Handler)
         threading.Thread(target=server.serve_forever, daemon=True).start()
+        self.url = f"http://{address}:{server.server_port}/"
         self.schema = [
             f"CREATE MATERIALIZED VIEW IF NOT EXISTS paged AS {model.sql_of(QUESTION)}",
-            f"CREATE SINK IF NOT EXISTS pager FROM paged WITH (webhook = 'http://{address}:{server.server_port}/')",
+            f"CREATE SINK IF NOT EXISTS pager FROM paged WITH (webhook = '{self.url}')",
         ]
 
 
