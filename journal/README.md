@@ -86,6 +86,7 @@ These twelve explain most of the design. Read them in this order.
 - [Near ties at the top of a large view](near-ties.md): why every subscription stalled, and when a top-N should stream.
 - [Reads when rows can leave](reads-when-rows-leave.md): what relied on growth, spare rows, and ceilings that fall lazily.
 - [Keeping one subscription from pausing the others](lanes.md): what a tally costs to open, scans across versions, and lanes.
+- [When a subscription leaves the shared lane](staying-apart.md): why a young `task_peaks` had become staler, and what a busy machine's panel cost the others.
 - [Reminders that wait until they matter](reminder-slack.md): whether the main job had slowed down, where its CPU time goes, and why a top-N by a count grew dearer with age.
 - [Slices, lookups and aggregates on the workers](reads-on-workers.md): reads that can be paused and dropped, and aggregates that ship no rows.
 - [Keeping the reads that repeat](kept-reads.md): subscriptions for selections, hidden views for aggregates, and groups found among the first rows.

@@ -75,7 +75,7 @@ None of these was timed by itself.
 
     skewproof bench --feed lifecycle --sample-above 0 --check-rows 1000 --workers 10 --worker-threads 20 --seconds 120 --shift-every 30 --seed SEED --view VIEW FLAGS
 
-These are single runs on a quiet virtual machine with 32 AMD EPYC cores. All were exact on their samples. The build was 6bb471c0 with **one change that is not merged**, which the next section describes.
+These are single runs on a quiet virtual machine with 32 AMD EPYC cores. All were exact on their samples. The build was 6bb471c0 with **one change that was not merged**. It moved a busy machine's panel apart sooner, as [a later one](staying-apart.md) does.
 The figures in brackets are [earlier ones](figures-of-one-commit.md), from shorter runs with other seeds. The two builds did not take turns, and differ in much else, so these runs do not show how much of the gain is the mirrors'.
 
 | View and flags | Seed | p50, ms | p99, ms | Worst second, ms | Cores | Of them, workers | The aim |
@@ -104,12 +104,10 @@ The same command, on 0991a57f and on fed8c1fc in turn, with the seeds 77300 to 7
 
 The old view is twice as fresh, on a third fewer cores, and none of its requests was refused, where fed8c1fc refused over 1,100 in each run. It still misses 250 ms. The single run above, with the unmerged change, had 202.
 
-**A young `task_peaks` has become about 40 ms staler**, in all three pairs. Its worst seconds are the first and those after a move of the hot job. We have not found which change did that.
+**A young `task_peaks` has become about 40 ms staler**, in all three pairs. [Its tally went back and forth between lanes](staying-apart.md), which has since been mended.
 
 ## What is left
 
-- **A busy machine's panel holds up the shared lane.** Each of the machine's events changes its 59,000 parts, and it moves apart only once it has run through an allowance of 256,000. It begins in the shared lane again after a reconnection.
-  The unmerged change moves it at its first version of 16,384 rows, and keeps it for 100 versions after its reader has gone. It was not timed by itself.
 - A one-off read of a crowded top has no mirror, and still scans the view once for each precision.
 - When a heavy key leaves its band, its rows are still completed and passed over, though all may be mirrored.
 
