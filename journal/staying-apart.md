@@ -16,7 +16,7 @@ The traces showed the top 50 by `matches` doing this:
 |---|---|---|
 | 4 to 5 | Its tally reached the finest precision, and moved apart. | Little |
 | 11 | It tried a coarser one, since a mirror now has room for the suspects. That successor counted as cheap, so it went back to the shared lane to be scanned for. | Every dashboard had two or three versions of 170 to 210 ms, instead of 30. |
-| 14 to 18 | Each event of the hot job raised 100,000 ceilings, so it proved costly, and was opened from nothing apart. | Its readers waited 250 to 285 ms. |
+| 14 to 18 | Once a second it raised about 100,000 ceilings, so it proved costly, and was opened from nothing apart. | Its readers waited 250 to 285 ms. |
 
 Cheapness was inferred afresh for each successor, from a precision that no longer implied it.
 
@@ -41,7 +41,7 @@ The first two kinds stayed at the finest precision, whose bursts take up to 130 
 ## The three rules
 
 - **Having left is recorded, and successors inherit it** (1b9d0048). This mends the regression.
-- **A panel's burst may be 16,384 items instead of 262,144** (27383338). In an old view a busy machine's event changes 60,000 rows, which take about 125 ms to fetch and publish. That happens every second or two, and the allowance
+- **A panel's burst may be 16,384 items instead of 262,144** (27383338). In an old view a busy machine's event changes 60,000 rows, which take about 125 ms to fetch and publish. That happens every few seconds, and the allowance
   drained fast enough to keep it in the shared lane for ever. A top-N keeps the larger allowance, because opening it again may take a scan.
 - **A tally leaves while it is being scanned for** (e7b81ad9). In the trial's old run it had ended up apart, and the first second's p99 was 1,567 ms, 15 s after the dashboards had connected. We inferred that it had been opened twice.
 
