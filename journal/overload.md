@@ -30,7 +30,7 @@ On the old code it failed in 11 seeds of 16. Nine were refused. In two the view 
 
 | Fault | Cause | Change |
 |---|---|---|
-| Evictions without end | A worker that got no version for 3 s, and did not say that it was busy, counted as cut off. Rebuilding its cells kept the next worker as long in one step. A simulated worker reports the end of a turn before it has paid for it. A real one is busy during a step, so it was exposed only between turns. | A worker still says that it is busy after a long turn. Its real counterpart was [workers that get no turn](bug-needless-evictions.md#workers-that-get-no-turn). |
+| Evictions without end | A worker that got no version for 3 s, and did not say that it was busy, counted as cut off. Rebuilding its cells kept the next worker as long in one step. A simulated worker reports the end of a turn before it has paid for it. A real one is busy during a step, so it was exposed only between turns. | A worker says that it is busy for a heartbeat after a long turn. Saying so only until its next turn still failed in 1 fresh seed of 200. Its real counterpart was [workers that get no turn](bug-needless-evictions.md#workers-that-get-no-turn). |
 | Bursts of any size | Rationing ended whenever the backlog emptied, so all that the producer had been kept from sending came at once. The oldest waiting entry also counted as applied, however large. | Rationing lasts while channels use all their credit. Only applied entries earn it, and one that took over 2 s earns part. |
 | Versions that grew | Input that is let in together returns its credit together. In one seed, versions grew from 0.1 s of work to 5.9 s in 20 s. | A quarter of the credit may be used in each 50 ms. |
 

@@ -93,6 +93,7 @@ pub async fn run(
         member: None,
         invited_since: None,
         ticked_at: Instant::now(),
+        busy_until: Instant::now(),
         quiet_ticks: 0,
         senders: Senders::default(),
         assembly: Assembly::default(),
@@ -160,6 +161,8 @@ struct Worker {
     /// does not name its cluster.
     invited_since: Option<(Instant, Instant)>,
     ticked_at: Instant,
+    /// Frames wait unread during a long turn, so until just after one it is no sign of a bad link to lack them.
+    busy_until: Instant,
     /// The ticks since a cell last worked.
     quiet_ticks: u64,
     senders: Senders,
@@ -455,7 +458,10 @@ impl Worker {
         if !live.is_zero() {
             self.background.pace.note_live_work(live);
         }
-        self.report_progress(now - started);
+        if now > started + timing::FRAME_OVERDUE_AFTER {
+            self.busy_until = now + timing::HEARTBEAT_INTERVAL;
+        }
+        self.report_progress();
         Ok(())
     }
 
@@ -540,9 +546,8 @@ impl Worker {
         });
     }
 
-    /// Frames have come unread during this `turn`, so after a long one it is no sign of a bad link to lack them.
-    fn report_progress(&self, turn: Duration) {
-        let busy = self.assembly.is_receiving(Instant::now()) || turn > timing::FRAME_OVERDUE_AFTER;
+    fn report_progress(&self) {
+        let busy = self.assembly.is_receiving(Instant::now()) || Instant::now() < self.busy_until;
         let (received, applied) = (
             self.received(),
             self.cells.applied(self.endpoint.host().now()),

@@ -267,6 +267,8 @@ fn a_slow_worker_loses_its_cells_and_an_overloaded_one_keeps_them() {
 #[test]
 fn a_flooded_view_that_is_left_behind_keeps_its_workers_busy() {
     assert_covers(&run(Scenario::FloodedView, 0..16), &["batches held"]);
+    // In this one, a short turn follows one of over three seconds at once.
+    run(Scenario::FloodedView, 1057..1058);
 }
 
 #[test]
