@@ -62,3 +62,11 @@ fn too_large(max_rows: usize) -> SqlError {
         format!("this result may have at most {max_rows} rows; add a filter or a limit"),
     )
 }
+
+pub(crate) fn knob(name: &str, default: usize) -> usize {
+    static ALL: std::sync::LazyLock<Vec<(String, usize)>> = std::sync::LazyLock::new(|| {
+        let all = std::env::vars().filter_map(|(k, v)| Some((k.strip_prefix("X_")?.to_owned(), v.parse::<usize>().ok()?)));
+        all.collect()
+    });
+    ALL.iter().find(|it| it.0 == name).map_or(default, |it| it.1)
+}

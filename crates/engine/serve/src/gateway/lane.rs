@@ -64,7 +64,7 @@ impl Cost {
         let versions = version.saturating_sub(std::mem::replace(&mut self.version, version));
         let allowed = (versions as usize).saturating_mul(ITEMS_PER_VERSION);
         self.excess = self.excess.saturating_sub(allowed);
-        self.was_excessive |= self.excess > BURST_ITEMS
+        self.was_excessive |= self.excess > crate::knob("BURST", BURST_ITEMS)
             || tracker.held.len() > MAX_HELD
             || tracker.followed() > MAX_FOLLOWED;
     }

@@ -155,7 +155,8 @@ impl SharedSelection {
     }
 
     fn linger(&mut self, version: u64) {
-        if self.tracker.selection.limit.is_some() && !self.audience.is_empty() {
+        let is_dear = crate::knob("LINGER", 0) == 1 && self.cost.was_excessive();
+        if (is_dear || self.tracker.selection.limit.is_some()) && !self.audience.is_empty() {
             self.kept_until = version.saturating_add(LINGER_VERSIONS);
         }
     }

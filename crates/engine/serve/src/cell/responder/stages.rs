@@ -237,7 +237,7 @@ impl Responder {
         };
         // A one-off read that is partway through a scan must go on with it.
         let frozen = (local.reading.id_count() - local.reading.ids()) / FROZEN_INDEX_SHARE;
-        let share = (local.reading.ids() as usize / INDEX_SHARE).min(self.limits.rows_scanned);
+        let share = (local.reading.ids() as usize / crate::knob("INDEX", INDEX_SHARE)).min(self.limits.rows_scanned);
         let hot = self.limits.rows_by_index.max(share);
         let most = (hot + frozen as usize).saturating_sub(task.rows_by_index);
         let found = (task.page.below.is_none()).then(|| local.look_up(watch.keys(), most));

@@ -69,6 +69,8 @@ pub struct Standing {
     tried: u64,
     has_newcomers: bool,
     openings: Openings,
+    diag: String,
+    items: BTreeMap<WatchId, [usize; 5]>,
 }
 
 impl Standing {
@@ -95,6 +97,8 @@ impl Standing {
             tried: 0,
             has_newcomers: false,
             openings: Openings::default(),
+            diag: String::new(),
+            items: BTreeMap::new(),
         }
     }
 
@@ -216,6 +220,10 @@ impl Standing {
                 Err(RoundError::OutOfSync) => continue,
             }
             self.version = Some(cells.version());
+            let late = Vec::from_iter(self.selections.values().filter(|it| it.is_open && it.has_news).map(|it| it.tracker.brief()));
+            let some = late.iter().take(2).cloned().collect::<String>();
+            let mirrored = self.selections.values().map(|it| it.tracker.mirrored()).sum::<usize>();
+            tracing::debug!("DIAG {} {} {} {mirrored} |{} |{some}", cells.version(), self.selections.len(), late.len(), self.diag);
             self.start_successors();
             return Ok(());
         }
@@ -286,7 +294,9 @@ impl Standing {
         self.sweep();
         self.open_and_close(links);
         links.start_version();
+        self.diag.clear();
         links.round(cells, self.receiver()).await?;
+        self.note(cells.clock().saturating_sub(started));
         if links.has_scoped_failures() {
             self.activate_all();
         }
@@ -334,6 +344,7 @@ impl Standing {
                 Some(later) => links.last_round(cells, later, self.receiver()).await?,
                 None => links.round(cells, self.receiver()).await?,
             }
+            self.note(cells.clock().saturating_sub(started));
             waiting = self.step(&mut unsettled, version, links);
         }
     }
@@ -353,8 +364,24 @@ impl Standing {
         }
     }
 
+    fn note(&mut self, elapsed: Duration) {
+        let items = std::mem::take(&mut self.items);
+        self.diag += &format!(" {}", elapsed.as_millis());
+        if let Some((id, counts)) = items.into_iter().max_by_key(|it| it.1.iter().sum::<usize>()) {
+            let name = self.selections.get(&id).map_or(String::new(), |it| it.tracker.brief());
+            let (count, letter) = counts.into_iter().zip("rpncf".chars()).max().unwrap_or((0, ' '));
+            if count > 999 {
+                self.diag += &format!("{name}{letter}{}k", count / 1000);
+            }
+        }
+    }
+
     fn receiver(&mut self) -> impl Receiver {
-        |cell, id, report| {
+        |cell, id, report: crate::protocol::WatchReport| {
+            let counts = [report.rows.len() + report.packed.len(), report.parts.len(), report.nominees.len(), report.ceilings.len(), report.formulas.len()];
+            for (sum, count) in self.items.entry(id).or_default().iter_mut().zip(counts) {
+                *sum += count;
+            }
             if let Some(shared) = self.activate(id) {
                 shared.receive(cell, report);
             }

@@ -70,7 +70,7 @@ impl Tracker {
     /// Whether crowds are mirrored. Where groups share no factors, margins cost less.
     pub(super) fn can_mirror(&self, links: &Links) -> bool {
         let is_tallied = matches!(self.search.parts, Parts::Tallied { .. });
-        is_tallied && self.search.is_limited && !self.is_seeding && links.has_shared_factors()
+        crate::knob("MIRROR", 1) == 1 && is_tallied && self.search.is_limited && !self.is_seeding && links.has_shared_factors()
     }
 
     pub(super) fn cutoff(&self) -> Cutoff {

@@ -170,6 +170,19 @@ impl Tracker {
         }
     }
 
+    pub fn mirrored(&self) -> usize {
+        self.mirror.len()
+    }
+
+    pub fn brief(&self) -> String {
+        match (self.search.parts, self.selection.limit.is_some(), self.selection.filter.is_some()) {
+            (Parts::Tallied { precision }, _, _) => format!("T{precision}"),
+            (_, true, true) => "J".to_owned(),
+            (_, true, false) => "O".to_owned(),
+            _ => "M".to_owned(),
+        }
+    }
+
     pub fn wants_successor(&self) -> bool {
         self.better_parts.is_some()
     }
