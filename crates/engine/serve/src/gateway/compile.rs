@@ -55,7 +55,7 @@ pub(crate) fn compile(selection: &Selection) -> (Search, Option<Rank>) {
         None | Some(Lead::Unknown) => Parts::Streamed,
         Some(&Lead::Aggregate(index, direction)) if adds_up(view, index, direction) => {
             Parts::Tallied {
-                precision: COARSEST,
+                precision: crate::knob("FIRST", COARSEST as usize) as u8,
             }
         }
         Some(_) => Parts::Nominated,

@@ -65,7 +65,7 @@ impl Cost {
         let allowed = (versions as usize).saturating_mul(ITEMS_PER_VERSION);
         self.excess = self.excess.saturating_sub(allowed);
         self.was_excessive |= self.excess > crate::knob("BURST", BURST_ITEMS)
-            || tracker.held.len() > MAX_HELD
+            || tracker.held.len() > crate::knob("MAX_HELD", MAX_HELD)
             || tracker.followed() > MAX_FOLLOWED;
     }
 }

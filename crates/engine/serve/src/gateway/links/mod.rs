@@ -125,6 +125,7 @@ pub(crate) struct Links {
     pub on_error: OnError,
     /// Whether no reader waits for the scans, which then take smaller pages.
     pub is_unhurried: bool,
+    pub waited: std::time::Duration,
     /// See [`Cells::max_listed_values`].
     pub max_listed_values: usize,
     /// By the latest answer of each cell that has any.
@@ -147,7 +148,7 @@ impl Links {
             asks_all: any_cell_can_fail(view, on_error),
             failed_records: cell_of_failed_records(view, cells.plan(), on_error),
             on_error,
-            is_unhurried: false,
+            is_unhurried: false, waited: Default::default(),
             max_listed_values: cells.max_listed_values(),
             scoped_failures: Map::default(),
         }

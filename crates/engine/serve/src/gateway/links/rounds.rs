@@ -162,8 +162,8 @@ impl Links {
             .collect();
         let scanning = asked.iter().filter(|&&cell| self.links[cell].may_scan());
         let standing_items = match self.is_unhurried {
-            true => UNHURRIED_ITEMS,
-            false => STANDING_ITEMS,
+            true => crate::knob("UNHURRIED_ITEMS", UNHURRIED_ITEMS),
+            false => crate::knob("STANDING_ITEMS", STANDING_ITEMS),
         };
         let items = match self.is_standing {
             true => MAX_STANDING_ITEMS.min(standing_items / scanning.count().max(1)),
@@ -183,7 +183,9 @@ impl Links {
         &mut self,
         InFlight { asked, responses }: InFlight,
     ) -> Result<Vec<(CellIndex, WatchId, WatchReport)>, RoundError> {
+        let began = std::time::Instant::now();
         let responses = responses.await.map_err(RoundError::Unavailable)?;
+        self.waited += began.elapsed();
         let unavailable = |why: &str| RoundError::Unavailable(Unavailable(why.to_owned()));
         if responses.len() != asked.len() {
             return Err(unavailable("some cells did not answer"));

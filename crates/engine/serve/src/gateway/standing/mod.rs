@@ -206,7 +206,9 @@ impl Standing {
         loop {
             let is_resync = kept.is_none();
             let mut links = kept.take().unwrap_or_else(|| self.new_links(cells));
-            match self.run(cells, &mut links).await {
+            let outcome = self.run(cells, &mut links).await;
+            self.diag += &format!(" w{}", std::mem::take(&mut links.waited).as_millis());
+            match outcome {
                 Ok(()) => self.links = Some(links),
                 Err(RoundError::Failed(error)) => self.close(error),
                 Err(RoundError::Unavailable(unavailable)) => return Err(unavailable),

@@ -54,7 +54,7 @@ impl Tracker {
     /// parts. The latter can change only when it is opened again.
     pub fn has_costly_search(&self) -> bool {
         let has_fallen_back = match self.search.parts {
-            Parts::Tallied { precision } => precision >= FINEST,
+            Parts::Tallied { precision } => precision as usize >= crate::knob("APART", FINEST as usize),
             Parts::Streamed => self.compiled.parts != Parts::Streamed,
             Parts::Absent | Parts::Nominated => false,
         };
@@ -165,7 +165,7 @@ impl Tracker {
         // that needs several may be skipped. So a crowd may double in one round.
         let crowd = self.followed + self.tally.margins.len() + self.mirror.len();
         let spare = match self.can_mirror(links) {
-            true if self.has_settled => crowd.clamp(SPARE_SUSPECTS, MOST_NEWCOMERS),
+            true if self.has_settled => crowd.clamp(SPARE_SUSPECTS, crate::knob("MOST_NEWCOMERS", MOST_NEWCOMERS)),
             true => SPARE_SUSPECTS,
             false => crowd.max(SPARE_SUSPECTS),
         };

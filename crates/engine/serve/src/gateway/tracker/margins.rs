@@ -36,7 +36,7 @@ impl Tracker {
         self.review_margins(links);
         self.review_mirror(links);
         if self.can_mirror(links) {
-            self.mirror_followed(links);
+            if self.followed > self.depth + crate::knob("KEEP", 0) || crate::knob("KEEP", 0) == 0 { self.mirror_followed(links); }
             return links.share_following();
         } else if self.followed <= self.depth.saturating_add(SPARE_FOLLOWED) {
             return links.share_following();

@@ -148,10 +148,10 @@ impl Tracker {
     /// Mirrors a page of the suspects if there are more than that, and returns whether it did. The rest wait
     /// for later rounds, as the rest of a scan does.
     pub(super) fn mirror_page(&mut self, links: &mut Links) -> bool {
-        if !(self.mirrors_suspects(links) && self.tally.suspects() > PAGE) {
+        if !(self.mirrors_suspects(links) && self.tally.suspects() > crate::knob("PAGE", PAGE)) {
             return false;
         }
-        let page = self.tally.take(PAGE);
+        let page = self.tally.take(crate::knob("PAGE", PAGE));
         self.start_mirroring(page, links)
     }
 
@@ -182,7 +182,7 @@ impl Tracker {
         };
         let (cutoff, bar, cells) = (self.cutoff(), self.bar(), links.plan().cells());
         let first = self.reviewed % self.mirror.len();
-        self.reviewed = self.mirror.len().min(first + REVIEWED);
+        self.reviewed = self.mirror.len().min(first + crate::knob("REVIEWED", REVIEWED));
         let is_behind = |group: &Mirrored<'_>| {
             let scores = group.parts().map(|it| it / cutoff.unit);
             bound_of_parts(scores, bar.strict, precision, cells) < bar.usual * KEPT_SHARE
@@ -228,14 +228,14 @@ impl Tracker {
     /// How many groups may be mirrored before a finer tally would be cheaper.
     pub(super) fn mirror_room(&self, links: &Links) -> usize {
         match self.can_mirror(links) && self.busy_steps < BUSY_STEPS {
-            true => SPARE_MIRRORED.max(links.mean_entries() / ENTRIES_PER_MIRRORED),
+            true => crate::knob("SPARE_MIRRORED", SPARE_MIRRORED).max(links.mean_entries() / crate::knob("ENTRIES_PER_MIRRORED", ENTRIES_PER_MIRRORED)),
             false => 0,
         }
     }
 
     /// Notes how many formulas have come since the last step.
     pub(super) fn note_formulas(&mut self) {
-        let usual = SPARE_FORMULAS.max(self.mirror.len() / GROUPS_PER_FORMULA);
+        let usual = crate::knob("SPARE_FORMULAS", SPARE_FORMULAS).max(self.mirror.len() / GROUPS_PER_FORMULA);
         self.busy_steps = match std::mem::take(&mut self.mirror.received) > usual {
             true if self.has_settled => (self.busy_steps + 1).min(2 * BUSY_STEPS),
             _ if self.completions > 0 => self.busy_steps,
