@@ -1,5 +1,6 @@
 import collections, json, os, re, subprocess, sys, time, tempfile, datetime
 from pathlib import Path
+B = "../candidate/target/release/skewproof"
 TR = "warn,skewproof=info,skewproof_gateway::subscriptions=debug,skewproof_serve=debug,stages=trace"
 AGES = {"y": "--seconds 40 --shift-every 15", "o": "--seconds 60 --shift-every 30 --head-start 15m --retention 2m"}
 def run(binary, view, age, seed, knobs="", slow=0, perf=None, out=print):
