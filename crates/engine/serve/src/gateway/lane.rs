@@ -37,8 +37,11 @@ pub(super) struct Cost {
     /// The items beyond the allowed average, up to `version`.
     excess: usize,
     version: u64,
-    /// Whether it has ever passed a limit. Coming back would cost it another pause, so it never does.
+    /// Whether it has ever passed a limit.
     was_excessive: bool,
+    /// Whether it, or one that it succeeds, has left the shared lane. It never comes back, since that
+    /// would cost the others a scan, and it another pause if it had to leave again.
+    pub has_left: bool,
     /// Lives for as long as the selection or a successor of it does.
     token: Arc<()>,
 }
@@ -47,6 +50,7 @@ impl Cost {
     /// A successor has cost nothing yet, and new subscribers must still find its lane.
     pub fn of_successor(&self) -> Self {
         Self {
+            has_left: self.has_left,
             token: self.token.clone(),
             ..Self::default()
         }
@@ -73,7 +77,7 @@ impl Cost {
 impl SharedSelection {
     /// The kind of lane that it belongs in.
     pub(super) fn lane(&self) -> Lane {
-        match self.cost.was_excessive || self.tracker.has_costly_search() {
+        match self.cost.has_left || self.cost.was_excessive || self.tracker.has_costly_search() {
             true => Lane::Apart,
             false => Lane::Shared,
         }

@@ -78,7 +78,11 @@ impl Standing {
         let mut links = self.links.take();
         self.hand_over(links.as_mut());
         let leavers = (self.ids_of(leaving).into_iter())
-            .filter_map(|id| Some(Leaver(self.remove(id, links.as_mut())?)))
+            .filter_map(|id| self.remove(id, links.as_mut()))
+            .map(|mut shared| {
+                shared.cost.has_left |= lane == Lane::Shared;
+                Leaver(shared)
+            })
             .collect();
         self.links = links;
         leavers
