@@ -15,8 +15,10 @@ use crate::gateway::tracker::Tracker;
 
 /// A selection is costly if its reports mention more groups than this for each version, on average.
 const ITEMS_PER_VERSION: usize = 4 << 10;
-/// It may pass that average by this many items, as it does when one record changes many rows.
-const BURST_ITEMS: usize = 256 << 10;
+/// It may pass that average by this many items, as it does when one record changes many rows,
+const BURST_ITEMS: usize = 16 << 10;
+/// or by this many if it has a limit. Opening such a one again may take a scan of the view.
+const TOP_BURST_ITEMS: usize = 256 << 10;
 /// It is also costly if the gateway holds more groups than this for it,
 const MAX_HELD: usize = 64 << 10;
 /// or has every cell look out for more than this.
@@ -68,7 +70,8 @@ impl Cost {
         let versions = version.saturating_sub(std::mem::replace(&mut self.version, version));
         let allowed = (versions as usize).saturating_mul(ITEMS_PER_VERSION);
         self.excess = self.excess.saturating_sub(allowed);
-        self.was_excessive |= self.excess > BURST_ITEMS
+        let burst = (tracker.selection.limit).map_or(BURST_ITEMS, |_| TOP_BURST_ITEMS);
+        self.was_excessive |= self.excess > burst
             || tracker.held.len() > MAX_HELD
             || tracker.followed() > MAX_FOLLOWED;
     }
