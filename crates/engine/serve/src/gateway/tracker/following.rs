@@ -50,15 +50,17 @@ impl Tracker {
         }
     }
 
-    /// Whether its expressions may be slow, or it has had to turn to the costliest ways of reporting
-    /// parts. The latter can change only when it is opened again.
+    /// Whether its expressions may be slow, it has had to turn to the costliest ways of reporting
+    /// parts, or it is a top-N whose tally is still being scanned for. Such a scan brings many ceilings
+    /// in each round, and is best moved before much of it has been done.
     pub fn has_costly_search(&self) -> bool {
-        let has_fallen_back = match self.search.parts {
-            Parts::Tallied { precision } => precision >= FINEST,
+        let is_opening = self.search.is_limited && !self.has_settled && !self.scanning.is_empty();
+        let has_costly_parts = match self.search.parts {
+            Parts::Tallied { precision } => precision >= FINEST || is_opening,
             Parts::Streamed => self.compiled.parts != Parts::Streamed,
             Parts::Absent | Parts::Nominated => false,
         };
-        has_fallen_back || !self.search.is_cheap
+        has_costly_parts || !self.search.is_cheap
     }
 
     /// How many groups it follows in every cell that they may span.
