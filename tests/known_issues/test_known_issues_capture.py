@@ -35,6 +35,7 @@ UNSAID: dict[str, tuple[str, Sequence[object], str, list[tuple[int, str]]]] = {
     "the newcomer leaves": (FULL, [event(1, "c", 1, 1), event(2, "c", 1, 2), event(2, "d", 1, 2, 3)], "seems to be another", [(1, "1")]),
     "compacted": ("", [event(2, "d", 1, 1), None], "", [(1, "2")]),
     "flattened and alike": (FULL, [flattened("c", 1), flattened("c", 1), flattened("d", 1)], "inserted twice", [(1, "1")]),
+    "flattened with no op": (FULL, [{"id": 1, "v": v, "__deleted": gone} for v, gone in [(1, "false"), (2, "false"), (1, "true")]], "other values", [(1, "2")]),
     "a lower version": (", version_column = 'v'", [event(1, "c", 1, 2), event(2, "c", 1, 1), event(2, "d", 1, 2, 3)], "no higher", [(1, "1")]),
 }  # fmt: skip
 

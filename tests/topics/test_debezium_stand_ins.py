@@ -73,7 +73,7 @@ def test_the_deletion_of_a_row_spares_another_that_has_taken_its_deferrable_key(
     table.await_rejects("seems to be another")
 
 
-@pytest.mark.parametrize("fields", [[], ["__op"], ["__op", "__source_ts_ms", "__lsn"]], ids=["bare", "op", "placed"])
+@pytest.mark.parametrize("fields", [["__op"], ["__op", "__source_ts_ms", "__lsn"]], ids=["op", "placed"])
 def test_a_flattened_deletion_spares_the_row_that_has_taken_its_key(cluster: Cluster, kafka: Kafka, fields: list[str]) -> None:
     table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     for lsn, (op, value) in enumerate([("c", "a"), ("c", "b"), ("d", "a")], 1):

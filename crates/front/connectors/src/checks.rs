@@ -11,6 +11,7 @@ use anyhow::Result;
 use skewproof_http::decode_objects;
 use skewproof_query::{Row, Stream, Value};
 
+use crate::changes::ANOTHER_ROW;
 use crate::message::Message;
 use crate::rows::Rows;
 
@@ -22,6 +23,9 @@ const LSN_TOO_LOW: &str = "the change's LSN is not above the version of its row,
 const OUTRANKED: &str = "the source has inserted this key with a version that is no higher than it has had, \
     so the row may be missing here, now or after its key's next deletion; unless the event is a repeat, give \
     the row a higher version, or make the table without version_column";
+const OTHER_VALUES: &str = "this deletion is applied although its row here has other values, as later ones \
+    may be; that is right if compaction dropped an update or a statement changed the row, but under a \
+    deferrable key another row may be missing, so flatten with add.fields=op,source.ts_ms,lsn";
 
 struct Change<'a> {
     message: &'a mut Message,
@@ -91,6 +95,7 @@ impl<'a> Checks<'a> {
         let version = stream.table.as_ref().and_then(|it| it.version);
         let version = version.and_then(|at| self.columns.binary_search(&at).ok());
         let (has_lsn, count) = (stream.lsn_version().is_some(), self.changes.len());
+        let mut unsaid = Some(OTHER_VALUES);
         self.changes.retain_mut(|change| {
             let row = rows.get(&change.key);
             // Only a deletion is sure to win at its row's own version.
@@ -105,7 +110,9 @@ impl<'a> Checks<'a> {
                     .doubts
                     .confirmed_by(row, &self.columns, stream),
             };
-            if let Some(why) = fault {
+            if change.message.doubts.is_only_reported && fault.as_deref() == Some(ANOTHER_ROW) {
+                change.message.notice = change.message.notice.or_else(|| unsaid.take());
+            } else if let Some(why) = fault {
                 change.message.reject(why);
                 return false;
             }
@@ -133,7 +140,7 @@ impl<'a> Checks<'a> {
             self.skip_the_superseded();
         }
         let is_reported = version.is_some_and(|at| self.report_the_outranked(versions, at));
-        is_reported || self.changes.len() < count
+        is_reported || unsaid.is_none() || self.changes.len() < count
     }
 
     /// Gives a notice to each insertion that does not outrank all that its key has had. Says if there was one.

@@ -228,7 +228,8 @@ impl<'a> Event<'a> {
 
     /// Whether it gives its key a row that the source did not have. `None` if it does not say.
     pub fn adds_row(&self) -> Option<bool> {
-        (self.op != Op::Put || self.writer != Writer::Debezium).then_some(self.op == Op::Insert)
+        let is_said = self.writer != Writer::Debezium || (self.has_op() && self.op != Op::Put);
+        is_said.then_some(self.op == Op::Insert)
     }
 
     /// Whether its source always sends whole rows, and has no deferrable keys.

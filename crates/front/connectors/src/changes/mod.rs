@@ -73,7 +73,7 @@ pub struct Change<'a> {
     /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
     pub is_of_snapshot: bool,
     pub step: Option<crate::origins::Step>,
-    /// Whether it adds a row to its source. `None` if it may, or may update one.
+    /// Whether it adds a row to its source. `None` if its topic does not tell insertions from updates.
     pub adds_row: Option<bool>,
     /// Whether it has no step, although its source may have deferrable keys.
     pub may_share_key: bool,

@@ -184,7 +184,7 @@ impl Ledger {
     }
 
     /// Sets the doubts of a change whose key may be shared by rows that no origin has counted. `recalled` is
-    /// `old` if an earlier release copied that. Returns whether it is a deletion that must be compared with its row.
+    /// `old` if an earlier release copied that. Returns whether it is a deletion that may spare its row.
     fn suspect_sharing(
         &mut self,
         message: &mut Message,
@@ -205,10 +205,11 @@ impl Ledger {
             None => old.is_some_and(|it| it.sharing.is_suspected()),
         };
         let is_compared = is_suspected && !new.is_old && new.origin.effect == Effect::Deletion;
-        if is_compared {
+        if is_compared && message.doubts.old_row.is_empty() {
             message.doubts.old_row = std::mem::take(&mut new.old_row);
+            message.doubts.is_only_reported = new.adds_row.is_none();
         }
-        is_compared
+        is_compared && !message.doubts.is_only_reported
     }
 
     /// Whether an insertion is not known to be one that Debezium repeats.

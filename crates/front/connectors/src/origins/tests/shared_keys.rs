@@ -136,7 +136,6 @@ fn a_deferrable_key_keeps_its_last_row_wherever_debezium_repeats_and_the_copier_
 fn flattened_rows_that_cannot_be_counted_are_told_apart_by_their_values() {
     for story in UNLIKE {
         check_wherever_debezium_repeats(FULL, Form::WithOp, story);
-        check_wherever_debezium_repeats(FULL, Form::Bare, story);
     }
 }
 
@@ -152,22 +151,32 @@ fn a_deletion_after_two_insertions_is_reported_if_nothing_tells_their_rows_apart
 }
 
 #[test]
+fn a_deletion_with_other_values_is_applied_and_reported_if_no_insertion_is_known() {
+    // Compaction has dropped an update to 3.
+    let world = World::after(FULL, Form::Bare, &[(1, "c", 1), (2, "u", 2), (4, "d", 3)]);
+    assert_eq!(
+        (world.values(), world.count_rejects("other values")),
+        (vec![], 1)
+    );
+}
+
+#[test]
 fn a_flattened_row_is_deleted_although_its_last_update_was_rejected() {
-    let mut world = World::after(FULL, Form::Bare, &[(1, "c", 1), (2, "u", 2)]);
-    let update = r#"{"id": 1, "v": 3, "at": 5, "__deleted": "false"}"#;
+    let mut world = World::after(FULL, Form::WithOp, &[(1, "c", 1), (1, "c", 1)]);
+    let update = r#"{"id": 1, "v": 3, "at": 5, "__deleted": "false", "__op": "u"}"#;
     for is_copied in [true, false] {
         world.write(0, Some("1"), Some(update));
         if is_copied {
             world.copy();
         }
     }
-    world.send(Form::Bare, 0, (4, "d", 3));
+    world.send(Form::WithOp, 0, (4, "d", 3));
     world.copy();
     assert_eq!(world.values(), []);
 
-    let mut world = World::after(FULL, Form::Bare, &[(1, "c", 1), (2, "u", 2)]);
+    let mut world = World::after(FULL, Form::WithOp, &[(1, "c", 1), (1, "c", 1)]);
     world.write(0, Some("1"), Some(update));
-    world.send(Form::Bare, 0, (4, "d", 3));
+    world.send(Form::WithOp, 0, (4, "d", 3));
     world.copy();
     assert_eq!(world.values(), []);
 }
@@ -175,7 +184,7 @@ fn a_flattened_row_is_deleted_although_its_last_update_was_rejected() {
 #[test]
 fn a_key_is_shared_with_a_row_that_an_earlier_release_copied() {
     let whole = STORIES.into_iter().map(|it| (Form::Whole, it));
-    for (form, (events, left)) in whole.chain(UNLIKE.map(|it| (Form::Bare, it))) {
+    for (form, (events, left)) in whole.chain(UNLIKE.map(|it| (Form::WithOp, it))) {
         for (is_recalled, is_fetched_singly) in [(false, false), (false, true), (true, true)] {
             let mut world = World::after(FULL, form, &events[..1]);
             world.lose_origins();
