@@ -46,6 +46,9 @@ An independent tester (a model) broke the promises in three ways, against a real
 
 The third fix at first judged by the sink's own version, which also stands still while its view is suspended. A restarted Alertmanager was then never told again. It now judges by the cluster's newest version.
 
+Later testers (models) found two more. A gateway whose clock was ten minutes behind never paged, since each alert had ended by Alertmanager's clock. A pager now goes by the versions' times if its clock is over 10 s from them.
+And a hand-over resolved the alert about a view that still failed, since a journal that is being read again shows no trouble. That alert now ends only on knowledge too.
+
 ## What remains
 
 - A successor repeats the resolutions of the last five minutes. In a group that still has other firing alerts, Alertmanager may list one as resolved again. Prometheus does that for fifteen.

@@ -9,7 +9,8 @@ from pathlib import Path
 import psycopg
 import pytest
 
-from support.harness import Cluster, eventually, patiently
+from support.clocks import Clocks, clocks  # noqa: F401
+from support.harness import Cluster, eventually, is_running, patiently
 from support.on_call import Alertmanager, Pages, paged
 from support.secured import Credentials, SecuredCluster
 from support.suspension import resume, suspend
@@ -156,6 +157,37 @@ def test_a_successor_resolves_the_alert_about_the_sink_if_its_trouble_has_ended(
         rule.settle(pages)
         assert manager.firing(TROUBLE) == []
         eventually(lambda: pages.of(alertname=TROUBLE) == ONCE)
+
+
+def test_a_gateway_that_hands_its_sink_over_leaves_the_alert_about_it_firing(
+    tmp_path: Path, manager: Alertmanager, pages: Pages
+) -> None:
+    with Cluster(tmp_path / "cluster", "--gateways", 2, "--no-restart", workers=1) as cluster:
+        rule, gateways = Rule(cluster, manager.url, ", for = '2 seconds'"), [it["id"] for it in cluster.nodes("gateway")]
+        rule.put("idle", 0, 0)
+        eventually(lambda: pages.of(alertname=TROUBLE))
+        victim = eventually(lambda: rule.status("gateway"))
+        rule.gateway = 1 - gateways.index(victim)
+        leaving = cluster.kill(victim, signal.SIGTERM)
+        eventually(lambda: not is_running(leaving))
+        rule.put("burning", 9)
+        eventually(lambda: pages.of(host="burning"))
+        assert pages.of(alertname=TROUBLE) == ["firing"]
+
+
+@pytest.mark.parametrize("seconds", [-600, 600])
+def test_a_gateway_with_a_wrong_clock_pages_and_resolves(
+    tmp_path: Path,
+    manager: Alertmanager,
+    pages: Pages,
+    clocks: Clocks,  # noqa: F811
+    seconds: int,
+) -> None:
+    with Cluster(tmp_path / "cluster", "--no-restart", workers=3) as cluster:
+        clocks.shift(time_of_day=seconds)
+        clocks.restart(cluster, "gateway-0")
+        cluster.await_rows("SELECT 1", [(1,)])
+        Rule(cluster, manager.url).settle(pages)
 
 
 def test_a_view_that_falls_behind_raises_an_alert(tmp_path: Path, manager: Alertmanager, pages: Pages) -> None:

@@ -114,7 +114,7 @@ pub struct Journal {
     /// The same for one that is not whole yet, with its content.
     partial: (u64, Rows, Aside),
     partial_alerts: Vec<Saved>,
-    is_failing: bool,
+    pub is_failing: bool,
     bytes_since_summary: usize,
 }
 

@@ -32,6 +32,8 @@ pub const MAX_LAG: Duration = Duration::from_secs(30);
 const TOUCH: Duration = Duration::from_secs(2);
 /// Each check goes through all alerts, so checks come one interval later for each so many.
 const ALERTS_IN_CHECK: usize = 5000;
+/// A gateway whose clock is further than this from the versions' times goes by those.
+const TOLERATED_SKEW_MS: i64 = 10_000;
 const ALERTS_IN_REQUEST: usize = 256;
 const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
 /// The alert about the sink is in no journal, so it must end by itself if a gateway raises it after its sink has
@@ -86,7 +88,11 @@ struct Pager {
     /// The same for the cluster's newest version, which goes on while the view cannot be read.
     heard: (Version, Instant),
     in_touch_from: Instant,
+    /// What to add to this gateway's clock. Alertmanager judges an alert's end by its own.
+    skew_ms: i64,
     trouble: Option<(Timing, String)>,
+    /// The last [`Outlook::trouble`] that was of a known view.
+    last_trouble: Option<String>,
 }
 
 /// Pages as the sink is defined now, and does nothing while it is paused or of another kind.
@@ -121,7 +127,9 @@ impl Pager {
             reached: (Moment::default(), Instant::now()),
             heard: (0, Instant::now()),
             in_touch_from: Instant::now(),
+            skew_ms: 0,
             trouble: None,
+            last_trouble: None,
         }
     }
 
@@ -144,6 +152,11 @@ impl Pager {
                 inherited,
                 trouble,
             } = outlook;
+            // A journal that is being read again shows no trouble, although none may have ended.
+            if trouble.is_some() || known.is_some() {
+                self.last_trouble = trouble;
+            }
+            let trouble = self.last_trouble.clone();
             if let Some((now, firing)) = known.filter(|it| it.0.version >= self.reached.0.version) {
                 if std::mem::take(&mut self.is_new) {
                     self.note_firing(inherited, &tag, &common, rule);
@@ -156,6 +169,7 @@ impl Pager {
             let is_well = trouble.is_none() && !self.is_new;
             self.note_trouble(trouble, &tag, &common, sink, rule);
             let checked = Instant::now();
+            self.note_skew(sinks, checked);
             if !self.is_in_touch(sinks.client.0.control.state().head(), checked) {
                 self.put_off_resolved(sinks, sink, url, checked).await;
             }
@@ -169,6 +183,19 @@ impl Pager {
             let host = Destination::host_of(url);
             runner.note_pager(url, failure.map(|why| format!("{host}: {why}")));
             sleep(pause).await;
+        }
+    }
+
+    /// Compares the clock with a version that has just come. After a change, all alerts are sent again.
+    fn note_skew(&mut self, sinks: &Sinks, now: Instant) {
+        let control = sinks.client.0.control.state();
+        let is_fresh = (1..control.head()).contains(&self.heard.0) && now - self.heard.1 <= TOUCH;
+        let skew_ms = control.time_micros() / 1000 - sinks.now_ms();
+        if is_fresh && (skew_ms - self.skew_ms).abs() > TOLERATED_SKEW_MS {
+            self.skew_ms = Some(skew_ms)
+                .filter(|it| it.abs() > TOLERATED_SKEW_MS)
+                .unwrap_or(0);
+            self.told.values_mut().for_each(|it| it.due = now);
         }
     }
 
@@ -333,7 +360,7 @@ impl Pager {
         url: &str,
         now: Instant,
     ) -> Result<(), String> {
-        let now_ms = sinks.now_ms();
+        let now_ms = sinks.now_ms() + self.skew_ms;
         self.told
             .retain(|_, it| it.is_firing || it.alert.ends_ms > now_ms);
         let mut due = Vec::from_iter(self.told.values_mut().filter(|it| it.due <= now));

@@ -65,6 +65,12 @@ impl Runner {
             known: known.map(|(alerts, now)| (now, alerts.firing(now).collect())),
             trouble: (of_view.or_else(|| state.view_error.clone()))
                 .or_else(|| state.failure.as_deref().map(String::from))
+                .or_else(|| {
+                    state
+                        .journal
+                        .is_failing
+                        .then(|| "some of its rows fail".into())
+                })
                 .or_else(|| is_behind.then(|| format!("it is over {MAX_LAG:?} behind"))),
         }
     }
