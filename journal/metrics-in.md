@@ -50,6 +50,7 @@ A range has only a lower bound, so samples from the future counted at once. A te
 | **Add the future samples' steps again, negated** | Chosen. 25 MB, and sums are exact. |
 
 Those are the state of a view of 100,000 samples in 1,000 series, which took 21 MB before. Its workers' time rose by about half, in one run on a busy host.
+An infinity cannot be taken out again, so it is passed over as a NaN is.
 
 Prometheus does not extrapolate a counter to below zero. That cap applies to the start's share of the unsampled time, and a view knows only the sum of both shares. Taking half halves the worst error, and a counter that starts at 0 gets nothing from before it.
 An exact answer changes with every millisecond, so a view would have to write every series in every version. The bound of 1.7 scrapes is for a series whose one end is 2.2 scrapes from the range's, where Prometheus adds half a scrape and a view all.

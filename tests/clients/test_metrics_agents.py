@@ -344,7 +344,7 @@ def test_a_nan_and_a_bucket_without_a_bound_spoil_nothing(cluster: Cluster) -> N
     cluster.sql("CREATE MATERIALIZED VIEW median AS SELECT * FROM histogram_quantile(spoilt, 'b', INTERVAL '1 hour', 0.5)")
     # A renamed view is reached by its new name.
     cluster.sql("ALTER MATERIALIZED VIEW spoilt RENAME TO renamed")
-    now, counts = time.time(), [0, 5, math.nan, 15, 20]
+    now, counts = time.time(), [0, 5, math.nan, 15, math.inf, 25]
     bounds = [(b"1e+01", 1), (b"+Inf", 1), (b"slow", 3)]
     request = [series({b"__name__": b"b", b"le": le}, *[(now + at, n * it) for at, it in enumerate(counts)]) for le, n in bounds]
     assert write(cluster, "renamed", b"".join(request))[0] == 204

@@ -191,7 +191,7 @@ fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> Stri
                  CASE WHEN value < earlier THEN value ELSE value - earlier END AS growth \
              FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
                  FROM (SELECT labels::text AS series, ts, value FROM {samples} \
-                     WHERE name = {metric} AND value <> 'NaN' AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
+                     WHERE name = {metric} AND abs(value) < 'Infinity' AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
                  WINDOW w AS (PARTITION BY series ORDER BY ts)) AS lagged \
              WHERE earlier_ts IS NULL OR earlier_ts < ts) \
          SELECT series::jsonb AS labels, (growth + margin + CASE WHEN first >= 0 AND first < margin THEN first ELSE margin END) \
