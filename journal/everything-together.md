@@ -1,13 +1,17 @@
 # Everything together
 
 The other benchmarks measure one thing at a time. `benchmarks/together.py` runs both main views over tables and a range, under a memory limit, with team views, pollers, subscribers and sinks.
-Meanwhile it adds a column, takes a backup and kills a tenth of the workers. The aim is a p99 of 250 ms outside the kill, with flat memory and disk, for 20 minutes.
+Meanwhile it adds a column, takes a backup, restarts every node in turn and kills a tenth of the workers. The aim is a p99 of 250 ms outside the kill, with flat memory and disk, for 20 minutes, at 500,000 events a second.
+
+**That aim is missed, and no rate is known at which it holds.** [The runs on a quiet machine](#on-a-quiet-machine) say why.
 
 ## Choices
 
 - **The team views read the tables.** Sending the events as streams too would have changed the feed.
 - **The kill lasts eleven seconds**, from one before it. A window that ended at recovery would hide a slow recovery.
-- **Every team view is checked**, by its top 20 at the end. The main views are checked as in any run of `bench`.
+- **The restarts count.** Only the kill's seconds are left out. The embedded log's server is restarted too, though nothing can stand in for it.
+- **The sinks' views are critical, and versions are 50 ms apart.** [The first trials](#on-a-quiet-machine) led to both.
+- **By default every team view is checked**, by its top 20 at the end. The main views are checked as in any run of `bench`.
 - **A run fails if no row froze.**
 - **The main views' p99 includes the crowd of subscribers**, since it is that of the worst kind of dashboard.
 
@@ -38,7 +42,7 @@ The first is [mended](#sharing-across-a-new-column).
 - **Ordinary views can get a critical view's input refused.** A worker at its limit gives its cells 10 s to freeze rows before it suspends a view, and refuses the large critical views' input meanwhile.
   In the second run, the ordinary views held 70% of the memory.
 - **Subscribers that get every version are costly when versions are frequent.** With 2,000 of them, the gateway took more cores than the workers.
-  So larger runs set `SKEWPROOF_CUT_INTERVAL_MS=50`, which is what 200 workers have by default.
+  So the script now asks for 50 ms between versions, which is what 200 workers have by default.
 
 ## Sharing across a new column
 
@@ -74,3 +78,50 @@ A version empties a 512th of the queue, and at least 256 rows. Whatever is left 
 ## The question for a borrowed machine
 
 Does the whole run hold 250 ms at 500,000 events a second, and what sets its tail? The shared host cannot say: at a load average of 100, a tenth of that rate was 31 s stale, though exact. One quiet machine of 32 cores can.
+
+## On a quiet machine
+
+These are single runs of commit a4c0bd9b, with the script of 5fa794c2. `skewproof-bench` was an earlier build, whose own sources are the same. The machine had 32 virtual AMD EPYC cores and 64 GiB, and the log was the embedded one.
+There were 20 workers in ten processes, 400 team views, 400 dashboards, 400 pollers, 10,000 subscriptions and eight sinks.
+
+    benchmarks/together.py skewproof --range 120 --check-team-views 40 FLAGS -- --sample-above 0 --check-rows 1000
+
+| Flags | What happened |
+|---|---|
+| `--rate 500000 --memory-limit-mib 512` | It fell behind as rows began to freeze, 2 minutes in, before any planned event. Input was refused, and subscribers were up to 37 s stale. We stopped it at 4 minutes. |
+| `--rate 200000 --memory-limit-mib 208` | It kept up through the new column, a backup of 3.6 GB, and the restarts of the log, coordinators, routers, gateways and the first worker process. The second worker's restart began a collapse. We stopped it at 11 minutes. |
+
+A stopped run gives no p99 and checks no answer.
+
+### At 500,000 events a second
+
+In a trial, each worker's thread was about half busy before anything froze, and the machine had five idle cores. Freezing began in the same second as a move of the hot job, and the largest shared views lagged at once.
+
+Lagging then cost memory, and the lack of memory cost more time:
+
+- The table `tasks` grew from 0.47 to 2.4 GB, presumably by keeping old versions for its lagging readers.
+- Both large shared views were narrowed, which builds each again beside itself.
+- Workers reached their limit, and it was the critical views' input that was refused.
+
+Two earlier trials had versions 20 ms apart, and the gateways then took 8 of the cores. The first also ran beside a compiler. Its sinks' ordinary views lagged, retracing their versions took over 120 s, and the sinks had gaps.
+
+### A rolling restart near the memory limit
+
+For six minutes the state in memory stayed at 3.8 GB, and about 0.15 GB more was frozen. Thirty readings of the main views' staleness were mostly 75 to 250 ms, and at worst 666.
+Workers' resident memory still rose, from 6.5 to 7.5 GB in five minutes. The gateways took 9.4 cores, and the workers 7.5.
+
+| Seconds after the second worker's SIGTERM | What the coordinator logged |
+|---|---|
+| 2 | Its cells begin to move. The first worker had got its own back only seconds before. |
+| 5 to 10 | Kept and shared views lag. |
+| 12 and 18 | Another worker is taken for slow, and its cells are recovered elsewhere. Workers reach their limit, and input is refused. |
+| 19 | Since input is refused, the grids do not wait for the absent workers. Every large view begins to be built again for 18 workers. |
+| 20 | The worker is back, and 4 s later `tasks` begins to be built for 20 again. The two largest shared views have been detached. |
+| 73 | About 180 views are being built alone, so those two are evidently no longer shared. |
+| 73 to 106 | Workers' resident memory goes from 13 to 40 GB, where their limits add up to 4.4 GB. Views are then suspended, and it falls to 12 GB. |
+
+Each step is a remedy that is right alone, and each adds a rebuild to a cluster that is short of time and memory. None of this is mended. We would try these, in this order:
+
+1. Do not reshape a grid while a worker is leaving by request. It is about to return, and the rebuild needs the very memory that is lacking.
+2. Do not take a worker for slow while cells are being moved to it.
+3. Build the views of a failed shared view a few at a time, and count their history against the memory limit.
