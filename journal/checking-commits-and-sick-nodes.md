@@ -2,6 +2,8 @@
 
 A tester who had written none of the engine recorded clients' traffic under faults, and checked it against the promises. The tester was a model.
 
+**On the release, 1689766b, the histories had no lost record, no wrong answer, no partial commit and no version that went backward.** They do not show freshness, because the host was overloaded.
+
 ## What was found
 
 Each was shown on real processes of 82c89c89, and passed with its trigger left out.
@@ -9,7 +11,7 @@ Each was shown on real processes of 82c89c89, and passed with its trigger left o
 | Find | How it was found | Cause |
 |---|---|---|
 | **A view that read a range was wrong for good after a worker's SIGTERM.** Its sums went below zero, while the range itself stayed right. | Drawn views were compared with DuckDB, with rows freezing and workers restarting. Two of the first five seeds failed. | A cell that was attached kept its checkpoint's time until its next version. If that was its first readable one, its baseline still had the rows that had left since, and readers removed them twice. Fixed in 40fe87ee. |
-| **An alert never paged** if its gateway's clock was ten minutes behind, and the sink said `live`. With the clock ahead, it was not resolved. | The recorded check, when every clock was a year ahead. | `endsAt` came from the gateway's own clock. |
+| **An alert never paged** if its gateway's clock was ten minutes behind, and the sink said `live`. With the clock ahead, it was not resolved. | The recorded check, when every clock was a year ahead. | `endsAt` came from the gateway's own clock. Fixed in bc050ac5. If most clocks disagree with Alertmanager's, it still happens, and the manual says so. |
 | **Two `SERIALIZABLE` transactions both went off call**, if each had read before `SET TRANSACTION`. | 77 ways to read and then write, each against a rival commit. | The level could change after a query, which PostgreSQL refuses. Fixed in e4655b84. |
 | A commit with `08007` took effect after another session had waited the documented 10 s, and read without it. | Reading `commits.rs`, and pausing the only coordinator. | The deadline is in running time. Nothing can enter without a cut, but reads go on. The manual now counts only the time in which versions go on. |
 
@@ -22,6 +24,7 @@ These found nothing:
 - Transfers beside cancellations, timeouts, `ALTER`s and faults. Of 4,700 commits, 262 ended with `08007`.
 - A table that read its topic again while gateways failed, with a sink whose receiver kept refusing rows.
 - Rows that last for one version, sent to sinks while their views were replaced, or joined and left a shared view.
+- On developers' builds from just before the release: renames that race a channel on Kafka, shared views of a table whose columns change, and subscriptions of which 26,000 rows change at once.
 
 With checkpoints 300 ms apart on an overloaded host, workers reported a lost segment four times although no disk had failed. That cost only recoveries. We suppose that the store dropped a segment before it had been copied.
 
@@ -46,6 +49,30 @@ With checkpoints 300 ms apart on an overloaded host, workers reported a lost seg
 | Frozen rows, patches and handover (F7a, O3, O14) | All of the above, with 8 MiB of hot rows and input kept for 2 s | The same answers, also in a restored backup. |
 
 Every second fault is a node that is unwell. It runs a tenth of the time, keeps pausing or crashing, has a flapping, lossy or narrow link, or gets SIGTERM, perhaps while its heir is killed. The others are those of `assorted`, but for the loss of the store, whose archive the audits read.
+
+## The histories
+
+The engine was 1689766b, in release. Other tests shared the 32 cores, and the load average was 140 to 180. The first four ran side by side, and then the last two.
+
+    cd tests
+    SKEWPROOF_TRIAL_RATE=115000 SKEWPROOF_TRIAL_SEED=10 SKEWPROOF_TRIAL_SECONDS=490 python -m support.faults ailing /tmp/run
+
+| Log | Seed | Seconds | Offered a second | Accepted a second | Rounds of faults | Answers compared exactly | Audits | Calm p99s, s |
+|---|---|---|---|---|---|---|---|---|
+| Kafka | 10 | 502 | 115,000 | 87,000 | 13 | 20,397 | 172 | 5.4, refusals |
+| embedded | 15 | 491 | 115,000 | 89,000 | 12 | 14,094 | 121 | refusals in both |
+| Kafka | 17 | 499 | 5,000 | 4,500 | 21 | 28,418 | 238 | 3.4, 3.4 |
+| embedded | 16 | 499 | 5,000 | 4,800 | 25 | 25,808 | 214 | 2.7, 2.3 |
+
+The accepted rate is over the whole run, which includes the faults and up to a minute at a twentieth of the rate.
+
+| Promise | Result |
+|---|---|
+| Fresh | **Missed in every calm period.** The scenario itself allows 60 s, so it failed only where records were refused. Two rehearsals on f238dde0 at 4,000 a second, with less else running, had 1.0 to 1.5 s. |
+| No read fails before a fault | In the two fast runs, 12 scrapes got 503 while the views were over 3 s behind. The manual allows that, and the checker does not. |
+| Every other row of the table above | Held. One backup was restored exactly, and no node panicked or ended by itself. |
+
+So the slow runs passed, and the fast ones reported failure. The finds' scripts pass on this build, except the one about 10 s, whose promise was changed.
 
 ## Falsified histories
 
