@@ -31,13 +31,13 @@ def check(cluster: Cluster, rounds: int) -> None:
     cluster.await_rows("SELECT * FROM followed ORDER BY id", [(key, last) for key in range(KEYS) if key != last % KEYS])
 
 
-def check_altering(cluster: Cluster, rounds: int) -> None:
+def check_altering(cluster: Cluster, rounds: int, has_origins: bool) -> None:
     """The table has copied each message once. Every key has changed since the upgrade, so a declaration applies its last again."""
     records = "SELECT records FROM skewproof.streams WHERE stream = 'followed'"
     cluster.await_rows(records, [(rounds * (KEYS + 1),)])
     cluster.sql("ALTER TABLE followed SET (epoch = 'us')")
     cluster.await_rows(records, [(rounds * (KEYS + 1) + KEYS,)])
-    cluster.await_rows("SELECT error LIKE '%earlier release%' FROM followed_rejected", [(True,)])
+    cluster.await_rows("SELECT error LIKE '%earlier release%' FROM followed_rejected", [] if has_origins else [(True,)])
     check(cluster, rounds)
 
 

@@ -6,7 +6,7 @@ import pytest
 from support import stored_frozen, stored_topics, stored_work
 from support.fixtures import unpacked
 
-NAMES = [f"{number}-{kind}" for number in (25, 26) for kind in ("kafka", "long", "short")]
+NAMES = [f"{number}-{kind}" for number in (25, 26, 27) for kind in ("kafka", "long", "short")]
 NEW_VIEW = "SELECT note, count(*) AS n, max(owner) AS owner FROM notes LEFT JOIN jobs USING (job) GROUP BY note"
 
 
@@ -41,7 +41,7 @@ def test_it_opens_whole_and_carries_on(name, tmp_path):
                 stored_topics.check(cluster, facts.rounds)
                 stored_topics.send(kafka, range(facts.rounds, rounds))
                 stored_topics.check(cluster, rounds)
-                stored_topics.check_altering(cluster, rounds)
+                stored_topics.check_altering(cluster, rounds, has_origins=name.startswith("27-"))
 
             stored_work.await_checkpoint(cluster, after=before)
             cluster.crash()
@@ -55,8 +55,9 @@ def test_a_deferrable_key_is_shared_with_a_row_that_a_release_copied(tmp_path):
         stored_topics.check_sharing(cluster, stored.kafka, stored.facts.rounds)
 
 
-def test_frozen_rows_open_whole_and_carry_on(tmp_path):
-    with unpacked("26-frozen", tmp_path) as stored, stored.cluster as cluster:
+@pytest.mark.parametrize("name", ["26-frozen", "27-frozen"])
+def test_frozen_rows_open_whole_and_carry_on(name, tmp_path):
+    with unpacked(name, tmp_path) as stored, stored.cluster as cluster:
         rounds = stored.facts.rounds
         stored_frozen.check(cluster, rounds)
         before = stored_work.version(cluster)
