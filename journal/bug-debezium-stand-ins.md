@@ -54,18 +54,17 @@ The count needs an origin for the first row, and each change's transaction and L
 |---|---|
 | has a row that an earlier release copied | An insertion looks its key up, and a row that it finds counts as one. If the upgrade falls between the insertion and the deletion, the last messages are read back, and the deletion is compared with the row. |
 | gets flattened rows with `__op`, `__source_ts_ms` and `__lsn` | They are counted as whole events are. |
-| gets flattened rows with only `__op`, or events of another database that has such keys | An insertion that finds a row marks the key. The next deletions are compared with the row, and spare it if they differ. A rejected update clears the mark. |
-| gets flattened rows without `__op` | The deletion is applied, and the rejects say so if its row had other values. |
+| gets other flattened rows, or events of another database that has such keys | A put that may be an insertion, and finds a row, marks the key. Its deletion is applied, and the rejects say so if the row had other values or was inserted twice. |
 | has a version column of its source's own | A newcomer with a higher version always stayed. Any other is now reported. |
 
 A table of an earlier release, or with such a version column, now reads a row for each insertion. That was not timed.
-Rows without `__op` were at first spared too. A tester (a model) then kept deleted rows under an ordinary key, after compaction had dropped their last update or a statement had changed them.
-That can still befall a row whose insertion Debezium has repeated, and its deletion is then in the rejects.
+A marked row was at first spared if its deletion had other values. A tester (a model) then kept deleted rows under an ordinary key, after compaction had dropped their last update or a statement had changed them.
+Sparing only after two known insertions failed in the same way, once Debezium had repeated one.
 
 Two cases cannot be mended:
 
-- **Flattened rows that nothing tells apart.** If they are equal, or the deletion is only a tombstone, *insert, insert, delete* is also what an ordinary key gives when Debezium repeats the insertion. With `__op` the rejects report it.
-  Without `__op`, *put A, put B, delete A* is also an ordinary row that was updated to B and back, once compaction has dropped the last update. The rejects report that too. If the values are equal as well, there is nothing to suspect.
+- **Flattened rows without the source's position.** *Insert A, insert B, delete A* is also what an ordinary key leaves after compaction has dropped a deletion and an update, and that source has no row. If the rows are equal, a repeat is enough.
+  The rejects report it, unless the rows are equal and have no `__op`. Those are the messages of any row that is updated and then deleted.
 - **A newcomer with no higher version.** The table's definition says that the highest version wins in any order, and gateways copy its partitions on that word. Applying the newcomer would also apply every late record that the column is there to stop.
   The same loss needs no deferrable key: a key that is deleted and inserted again with its counter back at 1 met it too, in silence. So each such insertion is reported. A copier remembers the last 131,072, so as not to report Debezium's repeats.
 

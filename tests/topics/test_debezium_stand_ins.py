@@ -73,15 +73,25 @@ def test_the_deletion_of_a_row_spares_another_that_has_taken_its_deferrable_key(
     table.await_rejects("seems to be another")
 
 
-@pytest.mark.parametrize("fields", [["__op"], ["__op", "__source_ts_ms", "__lsn"]], ids=["op", "placed"])
-def test_a_flattened_deletion_spares_the_row_that_has_taken_its_key(cluster: Cluster, kafka: Kafka, fields: list[str]) -> None:
+def test_a_flattened_deletion_spares_the_row_that_has_taken_its_key(cluster: Cluster, kafka: Kafka) -> None:
     table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     for lsn, (op, value) in enumerate([("c", "a"), ("c", "b"), ("d", "a")], 1):
         added = {"__op": op, "__source_ts_ms": 1, "__lsn": lsn}
-        row = {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), **{it: added[it] for it in fields}}
+        row = {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), **added}
         table.topic.write([json.dumps(row), *[None] * (op == "d")], key=lambda _: '{"id": 1}')
         assert table.after() == [(1, "a" if lsn == 1 else "b")]
     table.await_rejects("seems to be another")
+
+
+@pytest.mark.parametrize("has_op", [False, True])
+def test_a_flattened_row_is_deleted_after_a_repeat_and_an_update_that_was_compacted_away(
+    cluster: Cluster, kafka: Kafka, has_op: bool
+) -> None:
+    table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
+    for op, value in [("c", "a"), ("c", "a"), ("d", "b")]:
+        row = {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), **({"__op": op} if has_op else {})}
+        table.topic.write([json.dumps(row)], key=lambda _: '{"id": 1}')
+    assert table.after() == []
 
 
 @pytest.mark.parametrize("is_deleted_first", [False, True])

@@ -41,7 +41,7 @@ pub struct Doubts {
     pub absent: Vec<usize>,
     /// Some values of the row that leaves, if another row may have taken its key.
     pub old_row: Vec<(usize, Value)>,
-    /// Whether it is applied even if `old_row` is another, since nothing says that its key was inserted twice.
+    /// Whether it is applied even if `old_row` is another, since nothing proves that its key is shared.
     pub is_only_reported: bool,
     /// How many slots the table had when it was applied, if it comes again only to fill later ones.
     pub applied_slots: Option<usize>,

@@ -151,7 +151,7 @@ impl Ledger {
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
                 let recalled = recalled().filter(|_| old.is_none());
                 let old = old.or(recalled);
-                let is_compared = self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
+                self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
                 let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
                 let is_of_new_snapshot = self.is_of_new_snapshot(&new, old.as_ref());
                 let notice = notice.or(is_of_new_snapshot.then_some(NEW_SNAPSHOT));
@@ -170,13 +170,7 @@ impl Ledger {
                 }
                 if !(message.is_bad() || message.is_passed_over || self.has_own_version) {
                     message.has_moved = old.is_some_and(|it| !it.is_in_partition_of(&new.origin));
-                    let mut applied = new.applied_to(old.as_ref());
-                    // Its row may yet be spared.
-                    if let Some(old) = old.filter(|_| is_compared && new.step.is_none()) {
-                        (applied.effect, applied.sharing) =
-                            (Effect::Put, old.sharing.after_sparing());
-                    }
-                    expected.insert(key, applied);
+                    expected.insert(key, new.applied_to(old.as_ref()));
                 }
             }
             message.arrival = Some(new);
@@ -184,18 +178,18 @@ impl Ledger {
     }
 
     /// Sets the doubts of a change whose key may be shared by rows that no origin has counted. `recalled` is
-    /// `old` if an earlier release copied that. Returns whether it is a deletion that may spare its row.
+    /// `old` if an earlier release copied that.
     fn suspect_sharing(
         &mut self,
         message: &mut Message,
         new: &mut Arrival,
         old: Option<&Origin>,
         recalled: Option<Origin>,
-    ) -> bool {
+    ) {
         if self.has_own_version {
             message.doubts.is_outranked =
                 new.adds_row == Some(true) && self.is_first_insertion(new);
-            return false;
+            return;
         }
         if let Some(recalled) = &recalled {
             new.finds_row &= new.applied_to(Some(recalled)).sharing.others.is_some();
@@ -207,9 +201,8 @@ impl Ledger {
         let is_compared = is_suspected && !new.is_old && new.origin.effect == Effect::Deletion;
         if is_compared && message.doubts.old_row.is_empty() {
             message.doubts.old_row = std::mem::take(&mut new.old_row);
-            message.doubts.is_only_reported = new.adds_row.is_none();
+            message.doubts.is_only_reported = new.step.is_none();
         }
-        is_compared && !message.doubts.is_only_reported
     }
 
     /// Whether an insertion is not known to be one that Debezium repeats.

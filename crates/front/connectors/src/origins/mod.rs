@@ -166,7 +166,7 @@ impl Arrival {
             effect: Effect::SparedPut,
             sharing: match self.leaves_a_row(old) {
                 true => self.applied_to(Some(old)).sharing,
-                false => old.sharing.after_sparing(),
+                false => old.sharing,
             },
             ..*old
         }

@@ -7,7 +7,7 @@
 //! transaction's time and its LSN, and is not counted again.
 //!
 //! Changes without those, as most flattened rows are, cannot be counted. Their key is only *suspected* of being
-//! shared, and a deletion then leaves the row alone if it is seen to be of another.
+//! shared, and the rejects report a deletion that may be of another row.
 
 use std::cmp::Ordering;
 
@@ -47,17 +47,9 @@ impl Sharing {
         self.is_likely() || (self.lsn.is_none() && self.others.is_some())
     }
 
-    /// Whether a row was inserted on top of another, and no deletion has been taken for that one's.
+    /// Whether a row was inserted on top of another.
     pub fn is_likely(self) -> bool {
         self.others.is_some_and(|it| it > 0)
-    }
-
-    /// The state after a deletion whose values were of another row.
-    pub fn after_sparing(self) -> Self {
-        Self {
-            others: self.others.map(|it| self.lsn.map_or(0, |_| it)),
-            ..self
-        }
     }
 }
 

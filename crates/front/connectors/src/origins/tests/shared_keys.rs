@@ -27,25 +27,6 @@ const STORIES: [Story; 9] = [
     // The source was truncated after the first.
     (&[(1, "c", 1), (2, "c", 2), (3, "d", 2)], None),
 ];
-/// Those whose rows differ, so that they need no count.
-const UNLIKE: [Story; 7] = [
-    STORIES[0],
-    STORIES[2],
-    STORIES[5],
-    STORIES[6],
-    STORIES[7],
-    (
-        &[
-            (1, "c", 1),
-            (2, "c", 2),
-            (2, "c", 3),
-            (2, "d", 1),
-            (2, "d", 2),
-        ],
-        Some(3),
-    ),
-    (&[(1, "c", 1), (2, "u", 2), (3, "d", 2)], None),
-];
 const FULL: &str = ", replica_identity = 'full'";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -133,58 +114,40 @@ fn a_deferrable_key_keeps_its_last_row_wherever_debezium_repeats_and_the_copier_
 }
 
 #[test]
-fn flattened_rows_that_cannot_be_counted_are_told_apart_by_their_values() {
-    for story in UNLIKE {
-        check_wherever_debezium_repeats(FULL, Form::WithOp, story);
-    }
-}
-
-#[test]
 fn a_deletion_after_two_insertions_is_reported_if_nothing_tells_their_rows_apart() {
     for (options, story) in [(FULL, STORIES[1]), ("", STORIES[0])] {
         let world = World::after(options, Form::WithOp, story.0);
         assert_eq!(world.count_rejects("inserted twice"), 1);
     }
     for form in [Form::WithOp, Form::Bare] {
-        assert_eq!(World::after(FULL, form, UNLIKE[6].0).count_rejects(""), 0);
+        assert_eq!(
+            World::after(FULL, form, &[(1, "c", 1), (2, "u", 2), (3, "d", 2)]).count_rejects(""),
+            0
+        );
     }
 }
 
 #[test]
-fn a_deletion_with_other_values_is_applied_and_reported_if_no_insertion_is_known() {
-    // Compaction has dropped an update to 3.
-    let world = World::after(FULL, Form::Bare, &[(1, "c", 1), (2, "u", 2), (4, "d", 3)]);
-    assert_eq!(
-        (world.values(), world.count_rejects("other values")),
-        (vec![], 1)
-    );
-}
-
-#[test]
-fn a_flattened_row_is_deleted_although_its_last_update_was_rejected() {
-    let mut world = World::after(FULL, Form::WithOp, &[(1, "c", 1), (1, "c", 1)]);
-    let update = r#"{"id": 1, "v": 3, "at": 5, "__deleted": "false", "__op": "u"}"#;
-    for is_copied in [true, false] {
-        world.write(0, Some("1"), Some(update));
-        if is_copied {
-            world.copy();
-        }
+fn a_deletion_that_cannot_be_counted_is_applied_and_reported_if_it_has_other_values() {
+    for form in [Form::WithOp, Form::Bare] {
+        // Debezium has repeated the insertion, and compaction has dropped an update to 3.
+        let world = World::after(FULL, form, &[(1, "c", 1), (1, "c", 1), (4, "d", 3)]);
+        assert_eq!(
+            (
+                world.values(),
+                world.count_rejects("add.fields") + world.count_rejects("inserted twice")
+            ),
+            (vec![], 1)
+        );
     }
-    world.send(Form::WithOp, 0, (4, "d", 3));
-    world.copy();
-    assert_eq!(world.values(), []);
-
-    let mut world = World::after(FULL, Form::WithOp, &[(1, "c", 1), (1, "c", 1)]);
-    world.write(0, Some("1"), Some(update));
-    world.send(Form::WithOp, 0, (4, "d", 3));
-    world.copy();
-    assert_eq!(world.values(), []);
 }
 
 #[test]
 fn a_key_is_shared_with_a_row_that_an_earlier_release_copied() {
-    let whole = STORIES.into_iter().map(|it| (Form::Whole, it));
-    for (form, (events, left)) in whole.chain(UNLIKE.map(|it| (Form::WithOp, it))) {
+    let forms = STORIES
+        .into_iter()
+        .flat_map(|it| [(Form::Whole, it), (Form::Placed, it)]);
+    for (form, (events, left)) in forms {
         for (is_recalled, is_fetched_singly) in [(false, false), (false, true), (true, true)] {
             let mut world = World::after(FULL, form, &events[..1]);
             world.lose_origins();
