@@ -2,7 +2,7 @@
 
 A tester who had written none of the engine recorded clients' traffic under faults, and checked it against the promises. The tester was a model.
 
-**On the release, 1689766b, the histories had no lost record, no wrong answer, no partial commit and no version that went backward.** They do not show freshness, because the host was overloaded.
+**On the release, 1689766b, 44 minutes of histories had no lost record, no wrong answer, no partial commit and no version that went backward.** One run on Kafka passed whole at 131,000 records a second. The other five were not fresh, on a host that was overloaded.
 
 ## What was found
 
@@ -52,7 +52,7 @@ Every second fault is a node that is unwell. It runs a tenth of the time, keeps 
 
 ## The histories
 
-The engine was 1689766b, in release. Other tests shared the 32 cores, and the load average was 140 to 180. The first four ran side by side, and then the last two.
+The engine was 1689766b, in release. Other tests shared the 32 cores, and the load average was 140 to 180, until it fell to about 60 near the end. The first four ran side by side, and then the last two.
 
     cd tests
     SKEWPROOF_TRIAL_RATE=115000 SKEWPROOF_TRIAL_SEED=10 SKEWPROOF_TRIAL_SECONDS=490 python -m support.faults ailing /tmp/run
@@ -63,16 +63,19 @@ The engine was 1689766b, in release. Other tests shared the 32 cores, and the lo
 | embedded | 15 | 491 | 115,000 | 89,000 | 12 | 14,094 | 121 | refusals in both |
 | Kafka | 17 | 499 | 5,000 | 4,500 | 21 | 28,418 | 238 | 3.4, 3.4 |
 | embedded | 16 | 499 | 5,000 | 4,800 | 25 | 25,808 | 214 | 2.7, 2.3 |
+| Kafka | 19 | 381 | 150,000 | 131,000 | 8 | 26,793 | 115 | 1.8, 0.8 |
+| embedded | 20 | 296 | 150,000 | 127,000 | 6 | 14,833 | 150 | 5.5, refusals |
 
 The accepted rate is over the whole run, which includes the faults and up to a minute at a twentieth of the rate.
 
 | Promise | Result |
 |---|---|
-| Fresh | **Missed in every calm period.** The scenario itself allows 60 s, so it failed only where records were refused. Two rehearsals on f238dde0 at 4,000 a second, with less else running, had 1.0 to 1.5 s. |
-| No read fails before a fault | In the two fast runs, 12 scrapes got 503 while the views were over 3 s behind. The manual allows that, and the checker does not. |
-| Every other row of the table above | Held. One backup was restored exactly, and no node panicked or ended by itself. |
+| Fresh | **Missed in ten calm periods of twelve.** The scenario itself allows 60 s, so it failed only where records were refused. Two rehearsals on f238dde0 at 4,000 a second, with less else running, had 1.0 to 1.5 s. |
+| No read fails before a fault | With seeds 10 and 15, 12 scrapes got 503 while the views were over 3 s behind. The manual allows that, and the checker does not. |
+| Every other row of the table above | Held, for 180 million records. One backup was restored exactly, and no node panicked or ended by itself. |
 
-So the slow runs passed, and the fast ones reported failure. The finds' scripts pass on this build, except the one about 10 s, whose promise was changed.
+So seeds 16, 17 and 19 passed, and the others reported failure. With seed 19, new records took 121 s to reach both gateways' readers after a worker's SIGTERM. Why was not found.
+The finds' scripts pass on this build, except the one about 10 s, whose promise was changed.
 
 ## Falsified histories
 
