@@ -90,7 +90,7 @@ There were 20 workers in ten processes, 400 team views, 400 dashboards, 400 poll
 |---|---|
 | `--rate 500000 --memory-limit-mib 512` | It fell behind as rows began to freeze, 2 minutes in, before any planned event. Input was refused, and subscribers were up to 37 s stale. We stopped it at 4 minutes. |
 | `--rate 200000 --memory-limit-mib 208` | It kept up through the new column, a backup of 3.6 GB, and the restarts of the log, coordinators, routers, gateways and the first worker process. The second worker's restart began a collapse. We stopped it at 11 minutes. |
-| `--rate 100000 --memory-limit-mib 112 --seconds 600 --restart-pause 10` | It kept up through every event, with 2.0 to 2.3 GB of state in memory. Input was refused in seven seconds, around the gateways' restarts. The benchmark had not printed its verdict five minutes after the feed ended. |
+| `--rate 100000 --memory-limit-mib 112 --seconds 600 --restart-pause 10` | It kept up through every event, with 2.0 to 2.3 GB of state in memory. Input was refused in seven seconds, around the gateways' restarts. The benchmark had printed no verdict eight minutes after the feed ended, when we stopped it. |
 
 A stopped run gives no p99 and checks no answer. The last run's benchmark was busy on one core. By reading, it tallies all the receipts of 10,000 subscribers again for each step of the range, which needs mending before a full run.
 
