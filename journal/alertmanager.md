@@ -46,7 +46,7 @@ An independent tester (a model) broke the promises in three ways, against a real
 
 The third fix at first judged by the sink's own version, which also stands still while its view is suspended. A restarted Alertmanager was then never told again. It now judges by the cluster's newest version.
 
-Later testers (models) found two more. A gateway whose clock was ten minutes behind never paged, since each alert had ended by Alertmanager's clock. A pager now goes by the versions' times if its clock is over 10 s from them.
+Later testers (models) found two more. A gateway whose clock was ten minutes behind never paged, since each alert had ended by Alertmanager's clock. Going by the versions' times mended that, but not a cluster whose clocks are all wrong. So a pager now sets its own clock by the `Date` of Alertmanager's answers, once they are 10 s apart, and sends everything again. Only its first request can be misdated.
 And a hand-over resolved the alert about a view that still failed, since a journal that is being read again shows no trouble. That alert now ends only on knowledge too.
 
 ## What remains

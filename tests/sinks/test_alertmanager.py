@@ -190,6 +190,22 @@ def test_a_gateway_with_a_wrong_clock_pages_and_resolves(
         Rule(cluster, manager.url).settle(pages)
 
 
+@pytest.mark.parametrize("seconds", [-600, 600])
+def test_a_cluster_whose_clocks_are_all_wrong_pages_and_resolves(
+    tmp_path: Path,
+    manager: Alertmanager,
+    pages: Pages,
+    clocks: Clocks,  # noqa: F811
+    seconds: int,
+) -> None:
+    with Cluster(tmp_path / "cluster", "--no-restart", workers=1) as cluster:
+        cluster.crash()
+        clocks.shift(time_of_day=seconds)
+        clocks.lend(cluster.start)
+        cluster.await_rows("SELECT 1", [(1,)])
+        Rule(cluster, manager.url).settle(pages)
+
+
 def test_a_view_that_falls_behind_raises_an_alert(tmp_path: Path, manager: Alertmanager, pages: Pages) -> None:
     with Cluster(tmp_path / "cluster", "--no-restart", workers=1) as cluster:
         rule = Rule(cluster, manager.url)

@@ -1,7 +1,7 @@
 //! Alerts in the form of Alertmanager's `/api/v2/alerts`.
 
 use std::collections::BTreeSet;
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
 use skewproof_gateway::{Alert, Pairs};
@@ -9,6 +9,11 @@ use skewproof_gateway::{Alert, Pairs};
 fn time(ms: i64) -> String {
     let time = UNIX_EPOCH + Duration::from_millis(ms.max(0).cast_unsigned());
     humantime::format_rfc3339_millis(time).to_string()
+}
+
+pub fn ms_of(time: SystemTime) -> Option<i64> {
+    let since = time.duration_since(UNIX_EPOCH).ok()?;
+    since.as_millis().try_into().ok()
 }
 
 pub fn body(alerts: &[Alert]) -> String {

@@ -65,7 +65,7 @@ impl Receivers for Outlets {
                 let changes = changes.iter().map(|it| format!("{{{}}}", members(it)));
                 let changes = Vec::from_iter(changes).join(",");
                 let body = format!("{{{sender},\"changes\":[{changes}]}}");
-                self.webhooks.post(url, &sink.headers, body).await
+                self.webhooks.post(url, &sink.headers, body).await.map(drop)
             }
             Destination::Alertmanager(_) => Err(anyhow!("Alertmanager takes no changes").into()),
             Destination::Topic(_) if changes.is_empty() => Ok(()),
@@ -86,11 +86,15 @@ impl Receivers for Outlets {
         }
     }
 
-    async fn page(&self, sink: &Sink, url: &str, alerts: &[Alert]) -> Result<(), Undelivered> {
-        (self
-            .webhooks
-            .post(url, &sink.headers, alertmanager::body(alerts)))
-        .await
+    async fn page(
+        &self,
+        sink: &Sink,
+        url: &str,
+        alerts: &[Alert],
+    ) -> Result<Option<i64>, Undelivered> {
+        let body = alertmanager::body(alerts);
+        let date = self.webhooks.post(url, &sink.headers, body).await?;
+        Ok(date.and_then(alertmanager::ms_of))
     }
 
     async fn firing(

@@ -4,7 +4,7 @@ use std::sync::LazyLock;
 use std::time::{Duration, SystemTime};
 
 use anyhow::anyhow;
-use reqwest::header::{CONTENT_TYPE, RETRY_AFTER};
+use reqwest::header::{CONTENT_TYPE, DATE, RETRY_AFTER};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
 use skewproof_gateway::Undelivered;
 
@@ -47,12 +47,13 @@ impl Webhooks {
         Ok(body)
     }
 
+    /// Returns the date of the answer, if it has one.
     pub async fn post(
         &self,
         url: &str,
         headers: &[(String, String)],
         body: String,
-    ) -> Result<(), Undelivered> {
+    ) -> Result<Option<SystemTime>, Undelivered> {
         let request = self
             .request(Method::POST, url, headers)?
             .header(CONTENT_TYPE, "application/json");
@@ -63,7 +64,8 @@ impl Webhooks {
             false => Undelivered::Choked(it.without_url().into()),
         })?;
         if answer.status().is_success() {
-            return Ok(());
+            let date = answer.headers().get(DATE);
+            return Ok(date.and_then(|it| httpdate::parse_http_date(it.to_str().ok()?).ok()));
         }
         let why = anyhow!("the webhook answered {}", answer.status());
         let pause = answer.headers().get(RETRY_AFTER);

@@ -77,8 +77,9 @@ pub trait Receivers: Send + Sync + 'static {
     /// there may be none. However it ends, the receiver must get no change without those before it.
     async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<(), Undelivered>;
 
-    /// Returns once the Alertmanager at `url` has taken some of a sink's alerts.
-    async fn page(&self, _: &Sink, _url: &str, _: &[Alert]) -> Result<(), Undelivered> {
+    /// Returns once the Alertmanager at `url` has taken some of a sink's alerts, with the time by its clock
+    /// in milliseconds since 1970, if it said.
+    async fn page(&self, _: &Sink, _url: &str, _: &[Alert]) -> Result<Option<i64>, Undelivered> {
         Err(anyhow::anyhow!("this gateway cannot page").into())
     }
 

@@ -32,7 +32,7 @@ pub const MAX_LAG: Duration = Duration::from_secs(30);
 const TOUCH: Duration = Duration::from_secs(2);
 /// Each check goes through all alerts, so checks come one interval later for each so many.
 const ALERTS_IN_CHECK: usize = 5000;
-/// A gateway whose clock is further than this from the versions' times goes by those.
+/// A pager sets its clock by Alertmanager's once they are further apart than this.
 const TOLERATED_SKEW_MS: i64 = 10_000;
 const ALERTS_IN_REQUEST: usize = 256;
 const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
@@ -88,8 +88,8 @@ struct Pager {
     /// The same for the cluster's newest version, which goes on while the view cannot be read.
     heard: (Version, Instant),
     in_touch_from: Instant,
-    /// What to add to this gateway's clock. Alertmanager judges an alert's end by its own.
-    skew_ms: i64,
+    /// A time by Alertmanager's clock, which decides when an alert ends, and when that was. At first it is a guess.
+    clock: (i64, Instant),
     trouble: Option<(Timing, String)>,
     /// The last [`Outlook::trouble`] that was of a known view.
     last_trouble: Option<String>,
@@ -106,7 +106,9 @@ pub(super) async fn run(runner: &Runner, sinks: &Sinks) -> Infallible {
         };
         pagers.retain(|url, _| rule.urls.contains(url));
         for url in &rule.urls {
-            pagers.entry(url.clone()).or_insert_with(Pager::new);
+            pagers
+                .entry(url.clone())
+                .or_insert_with(|| Pager::new(sinks.now_ms()));
         }
         let all = (pagers.iter_mut()).map(|(url, it)| it.run(runner, sinks, &sink, rule, url));
         tokio::select! {
@@ -118,7 +120,7 @@ pub(super) async fn run(runner: &Runner, sinks: &Sinks) -> Infallible {
 }
 
 impl Pager {
-    fn new() -> Self {
+    fn new(now_ms: i64) -> Self {
         Self {
             told: BTreeMap::new(),
             is_new: true,
@@ -127,7 +129,7 @@ impl Pager {
             reached: (Moment::default(), Instant::now()),
             heard: (0, Instant::now()),
             in_touch_from: Instant::now(),
-            skew_ms: 0,
+            clock: (now_ms, Instant::now()),
             trouble: None,
             last_trouble: None,
         }
@@ -169,7 +171,6 @@ impl Pager {
             let is_well = trouble.is_none() && !self.is_new;
             self.note_trouble(trouble, &tag, &common, sink, rule);
             let checked = Instant::now();
-            self.note_skew(sinks, checked);
             if !self.is_in_touch(sinks.client.0.control.state().head(), checked) {
                 self.put_off_resolved(sinks, sink, url, checked).await;
             }
@@ -186,17 +187,8 @@ impl Pager {
         }
     }
 
-    /// Compares the clock with a version that has just come. After a change, all alerts are sent again.
-    fn note_skew(&mut self, sinks: &Sinks, now: Instant) {
-        let control = sinks.client.0.control.state();
-        let is_fresh = (1..control.head()).contains(&self.heard.0) && now - self.heard.1 <= TOUCH;
-        let skew_ms = control.time_micros() / 1000 - sinks.now_ms();
-        if is_fresh && (skew_ms - self.skew_ms).abs() > TOLERATED_SKEW_MS {
-            self.skew_ms = Some(skew_ms)
-                .filter(|it| it.abs() > TOLERATED_SKEW_MS)
-                .unwrap_or(0);
-            self.told.values_mut().for_each(|it| it.due = now);
-        }
+    fn now_ms(&self) -> i64 {
+        self.clock.0 + self.clock.1.elapsed().as_millis() as i64
     }
 
     /// Notes the cluster's newest version.
@@ -360,7 +352,7 @@ impl Pager {
         url: &str,
         now: Instant,
     ) -> Result<(), String> {
-        let now_ms = sinks.now_ms() + self.skew_ms;
+        let (now_ms, mut heard) = (self.now_ms(), None);
         self.told
             .retain(|_, it| it.is_firing || it.alert.ends_ms > now_ms);
         let mut due = Vec::from_iter(self.told.values_mut().filter(|it| it.due <= now));
@@ -369,10 +361,18 @@ impl Pager {
             && let Some(batch) = batches.next()
         {
             let alerts = Vec::from_iter(batch.iter_mut().map(|it| it.next_alert(now_ms)));
-            outcome = sinks.receivers.page(sink, url, &alerts).await;
+            outcome = (sinks.receivers.page(sink, url, &alerts).await).map(|date| {
+                heard = Some((date.unwrap_or_else(|| sinks.now_ms()), Instant::now()));
+            });
             for told in batch.iter_mut().filter(|_| outcome.is_ok()) {
                 (told.due, told.is_confirmed) = (now + REPEAT_INTERVAL, true);
             }
+        }
+        // An answer may have been dated at any moment since the first request.
+        let plausible = now_ms - TOLERATED_SKEW_MS..=self.now_ms() + TOLERATED_SKEW_MS;
+        if let Some(heard) = heard.filter(|it| !plausible.contains(&it.0)) {
+            self.told.values_mut().for_each(|it| it.due = now);
+            self.clock = heard;
         }
         self.told.retain(|_, it| it.is_firing || it.due <= now);
         if outcome.is_err() {
