@@ -66,7 +66,26 @@ The old `task_peaks` ran with `--seconds 60 --shift-every 30 --head-start 15m --
 | The trial, where panels leave early and are kept open | 77300 | 323, but 236 to 265 for all except the overall tops | 1,567 | 9.9 | 85 |
 | The three rules | 77301 | 255 | 403 | 11.0 | 27 |
 
-So the old view is fresher, and still misses 250 ms. **It may take more cores**, since each lane apart passes over every change, and that run had four.
+So the old view is fresher, and that run still missed 250 ms. **It may take more cores**, since each lane apart passes over every change, and that run had four.
+
+## The release's figures
+
+1689766b and fed8c1fc took turns on such a machine, with the seeds 88401 to 88403 and `--seconds 60 --shift-every 30 --check-rows 1000`. Only 1689766b ran the old views. Every run was exact on its sample, and no request was refused.
+The last column is the CPU time that the machine's host took from it, head start included.
+
+| View | Build | p50, ms | p99, ms | Worst second, ms | Cores | Stolen, s |
+|---|---|---|---|---|---|---|
+| `peaks`, young | fed8c1fc | 82, 82, 80 | 128, 126, 124 | 171, 193, 167 | 4.8, 5.0, 4.5 | 0, 0, 0 |
+| | 1689766b | 79, 81, 79 | 120, 125, 119 | 180, 175, 160 | **5.0, 5.2, 4.9** | 0, 0, 0 |
+| `task_peaks`, young | fed8c1fc | 96, 99, 95 | 201, 235, 207 | 357, 401, 297 | 7.7, 8.2, 7.7 | 0, 0, 0 |
+| | 1689766b | 91, 92, 92 | 148, 166, 152 | 275, 331, 319 | 7.5, 7.7, 7.6 | 0, 0, 0 |
+| `peaks`, 15 minutes old | 1689766b | 82, 86, 93 | 125, **165**, **232** | 176, 213, 341 | 6.4, 7.0, 7.6 | 9, 3, 240 |
+| `task_peaks`, 15 minutes old | 1689766b | 102, 96, 158 | 240, 199, **899** | 415, 335, **1,191** | 10.0, 8.5, 12.4 | 2, 1, 770 |
+
+- **A young `peaks` takes about 5% more cores than fed8c1fc's**, in all three pairs. Routers take 0.13 to 0.18 more and the log 0.05 to 0.09. We did not look for the cause.
+- The old `task_peaks` met its 250 ms in both quiet runs. The old `peaks` met its 150 ms in one of two.
+- Neither is as cheap as a young view of fed8c1fc, which was the aim. In the quiet runs `peaks` missed that by 1.6 and 2.0 cores, and `task_peaks` by 2.2 and 0.2.
+- With 7% of its cores' time stolen, the old `task_peaks` was four times as stale. That run's command passed our limit of 330 s as it was ending, after it had written its figures.
 
 ## Wrong guesses
 
