@@ -254,6 +254,7 @@ These twelve explain most of the design. Read them in this order.
 - [Checking every mechanism at once](checking-every-mechanism.md): frozen rows, sinks and shared views, under faults that are drawn from a seed.
 - [Checking commits, pages and sick nodes](checking-commits-and-sick-nodes.md): both logs, transfers, a real Alertmanager, and a reader of a range that was wrong after a handover.
 - [Checking the fixes for the known losses](checking-the-known-losses.md): 215 reproductions, and five finds in the new code.
+- [The outside reproductions on 0.2.0](checking-the-release.md): no loss or wrong answer, ten broken promises, and those without a verdict.
 - [The strict run](strict-run.md): the fault scenarios, held to the promised times.
 
 ### New code
