@@ -30,8 +30,6 @@ import psycopg
 
 FULL_RATE = 2_000_000
 PROCESSES = 10
-# What 200 workers have by default. Fewer would make more versions, and every subscriber would be sent each.
-CUT_INTERVAL_MS = 50
 PROGRESS = re.compile(r" *(\d+) s: \d+ records due")
 # A range has filled once this many of its twelfths have passed.
 STEPS_TO_FILL = 13
@@ -52,7 +50,6 @@ class Done:
 def running_cluster(args: argparse.Namespace, folder: Path) -> Iterator[Path]:
     size = f"--workers {PROCESSES} --worker-threads {args.worker_threads} --routers {args.routers}"
     size += f" --gateways 2 --coordinators 2 --memory-limit-mib {args.memory_limit_mib}"
-    size += f" --cut-interval-ms {CUT_INTERVAL_MS}"
     with subprocess.Popen([args.binary, "up", "--dir", folder, *size.split()], stdout=subprocess.DEVNULL) as up:
         try:
             while not (cluster := folder / "cluster.json").exists():
@@ -75,12 +72,6 @@ def execute(cluster: Path, sql: str) -> list[tuple[Any, ...]]:
     with connection:
         cursor = connection.execute(sql.encode())
         return cursor.fetchall() if cursor.description else []
-
-
-def make_pagers_critical(cluster: Path) -> None:
-    """A sink can have a gap if its view falls far behind."""
-    for (view,) in execute(cluster, "SELECT DISTINCT view FROM skewproof.sinks"):
-        execute(cluster, f"ALTER MATERIALIZED VIEW {view} SET (priority = 'critical')")
 
 
 def add_column(args: argparse.Namespace, cluster: Path) -> Iterator[str]:
@@ -140,15 +131,12 @@ def run(args: argparse.Namespace, cluster: Path, figures: Path) -> list[Done]:
     )
     command = [args.binary, "bench", "--cluster", cluster, "--json", figures, *flags.split(), *args.flags]
     waiting = [(0.1, add_column), (0.2, back_up), (0.3, restart_in_turn)]
-    warm_up, started, is_starting = args.range * STEPS_TO_FILL / 12, [], True
+    warm_up, started = args.range * STEPS_TO_FILL / 12, []
     with ThreadPoolExecutor() as pool, subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as bench:
         assert bench.stderr
         for line in bench.stderr:
             sys.stderr.write(line)
             progress = PROGRESS.match(line)
-            if progress and is_starting:
-                make_pagers_critical(cluster)
-                is_starting = False
             if progress and waiting and int(progress[1]) >= warm_up + waiting[0][0] * args.seconds:
                 origin = time.monotonic() - int(progress[1]) + warm_up
                 started.append(pool.submit(timed, waiting.pop(0)[1](args, cluster), origin))

@@ -10,7 +10,7 @@ Meanwhile it adds a column, takes a backup, restarts every node in turn and kill
 - **The team views read the tables.** Sending the events as streams too would have changed the feed.
 - **The kill lasts eleven seconds**, from one before it. A window that ended at recovery would hide a slow recovery.
 - **The restarts count.** Only the kill's seconds are left out. The embedded log's server is restarted too, though nothing can stand in for it.
-- **The sinks' views are critical, and versions are 50 ms apart.** [The first trials](#on-a-quiet-machine) led to both.
+- **The sinks' views and the interval between versions have their defaults.** [The runs on a quiet machine](#on-a-quiet-machine) were easier: 5fa794c2 made those views critical, and versions 50 ms apart. That has been undone.
 - **By default every team view is checked**, by its top 20 at the end. The main views are checked as in any run of `bench`.
 - **A run fails if no row froze.**
 - **The main views' p99 includes the crowd of subscribers**, since it is that of the worst kind of dashboard.
@@ -42,7 +42,7 @@ The first is [mended](#sharing-across-a-new-column).
 - **Ordinary views can get a critical view's input refused.** A worker at its limit gives its cells 10 s to freeze rows before it suspends a view, and refuses the large critical views' input meanwhile.
   In the second run, the ordinary views held 70% of the memory.
 - **Subscribers that get every version are costly when versions are frequent.** With 2,000 of them, the gateway took more cores than the workers.
-  So the script now asks for 50 ms between versions, which is what 200 workers have by default.
+  So larger runs have had 50 ms between versions, which is what 200 workers have by default.
 
 ## Sharing across a new column
 
