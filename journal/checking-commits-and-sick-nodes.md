@@ -13,7 +13,7 @@ Each was shown on real processes of 82c89c89, and passed with its trigger left o
 | **A view that read a range was wrong for good after a worker's SIGTERM.** Its sums went below zero, while the range itself stayed right. | Drawn views were compared with DuckDB, with rows freezing and workers restarting. Two of the first five seeds failed. | A cell that was attached kept its checkpoint's time until its next version. If that was its first readable one, its baseline still had the rows that had left since, and readers removed them twice. Fixed in 40fe87ee. |
 | **An alert never paged** if its gateway's clock was ten minutes behind, and the sink said `live`. With the clock ahead, it was not resolved. | The recorded check, when every clock was a year ahead. | `endsAt` came from the gateway's own clock. Fixed in bc050ac5, and [after this check](alertmanager.md) for a cluster whose clocks are all wrong. |
 | **Two `SERIALIZABLE` transactions both went off call**, if each had read before `SET TRANSACTION`. | 77 ways to read and then write, each against a rival commit. | The level could change after a query, which PostgreSQL refuses. Fixed in e4655b84. |
-| A commit with `08007` took effect after another session had waited the documented 10 s, and read without it. | Reading `commits.rs`, and pausing the only coordinator. | The deadline is in running time. Nothing can enter without a cut, but reads go on. The manual now counts only the time in which versions go on. |
+| A commit with `08007` took effect after another session had waited the documented 10 s, and read without it. | Reading `commits.rs`, and pausing the only coordinator. | The deadline is in running time. Nothing can enter without a cut, but reads go on. It is a known issue. |
 
 The first took three wrong guesses. Shadows were blamed, since the failing run had hundreds, but a second run had none of that view. A small script with no faults then passed, and so did one with kills and a checkpoint every second.
 It failed once checkpoints were six seconds apart, so that a step of the range fell between a checkpoint and a move. Keys that were spread evenly hid it again, perhaps because their replay is slow enough for a version to come between.
@@ -75,7 +75,7 @@ The accepted rate is over the whole run, which includes the faults and up to a m
 | Every other row of the table above | Held, for 180 million records. One backup was restored exactly, and no node panicked or ended by itself. |
 
 So seeds 16, 17 and 19 passed, and the others reported failure. With seed 19, new records took 121 s to reach both gateways' readers after a worker's SIGTERM. Why was not found.
-The finds' scripts pass on this build, except the one about 10 s, whose promise was changed.
+The finds' scripts pass on this build, except the one about 10 s, which is a known issue.
 
 ## Falsified histories
 

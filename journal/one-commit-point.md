@@ -56,7 +56,7 @@ An independent tester (a model) got write skew by defining a view before the wri
 Another tester (a model) got it with `SET TRANSACTION ISOLATION LEVEL SERIALIZABLE` after a first read, which had left no trace. A change of level is now refused then, as in PostgreSQL.
 
 The same tester paused the only coordinator during a commit. A read 15 s later lacked the row, which appeared after the pause, although the manual said that 10 s settle the outcome. The commit had been saved in time, and no version had been cut.
-Failing such reads would blank every dashboard in an outage, so the manual's rule was wrong, and now counts only time in which versions go on.
+Failing such reads would blank every dashboard in an outage, and we built nothing else in its place. So the promise stands, and this is a known issue.
 
 ## What remains
 
