@@ -16,7 +16,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::lifecycle::Event;
-use crate::{ControlState, Deployment, Layout, Lifecycle, ViewId, is_kept};
+use crate::{ControlState, Deployment, Layout, Lifecycle, SHARED_IDS, ViewId, is_kept};
 
 /// Why a view is lagging.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,6 +77,8 @@ pub enum LagChange {
     Unbuildable(String),
     /// Any view is suspended, because its checkpoints are its only copy and could not be read.
     Unreadable(String),
+    /// Like [`Self::Suspend`], but the views that are read from this shared view wait until it is back.
+    SuspendTogether(String),
 }
 
 /// A view's state, as users see it.
@@ -266,7 +268,15 @@ impl ControlState {
                 self.drop_cells(view, &reason, Event::Restart);
                 (reason, Some(self.clock_micros))
             }
-            LagChange::Suspend(_) if deployment.is_never_suspended() => return,
+            LagChange::Suspend(_) | LagChange::SuspendTogether(_)
+                if deployment.is_never_suspended() =>
+            {
+                return;
+            }
+            LagChange::SuspendTogether(reason) => {
+                self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
+                return (self.edit_layout().views).edit(view, |it| it.keeps_members = true);
+            }
             LagChange::Suspend(reason) => {
                 return self.drop_cells(view, &reason, Event::Suspend(reason.clone()));
             }
@@ -357,10 +367,20 @@ impl ControlState {
         let layout = self.edit_layout();
         if let Some(deployment) = layout.views.get_mut(&view) {
             deployment.grids.clear();
+            deployment.keeps_members = false;
             deployment.emptied_at = layout.epoch;
             deployment.lifecycle.apply(event);
             (deployment.retried_after).take_if(|_| !deployment.lifecycle.is_active());
         }
+    }
+}
+
+/// Rises with the time at which a view was made. A shared view is as old as the view that called for it.
+fn newness(view: ViewId) -> ViewId {
+    if is_kept(view) {
+        view
+    } else {
+        view % SHARED_IDS
     }
 }
 
@@ -381,6 +401,6 @@ pub fn first_to_suspend(
         .filter(|(view, bytes)| *bytes > if gives_way(*view) { 0 } else { largest / 4 });
     let first = large
         .map(|(view, _)| *view)
-        .max_by_key(|view| (gives_way(*view), *view));
+        .max_by_key(|view| (gives_way(*view), newness(*view)));
     first.filter(|_| bytes().fold(0, u64::saturating_add) >= worthwhile_bytes)
 }

@@ -71,6 +71,9 @@ pub struct Deployment {
     /// Whether it is suspended with nothing kept for it, and is therefore not tried again.
     #[serde(default)]
     pub has_let_go: bool,
+    /// Whether it is a shared view whose views wait for the end of its suspension.
+    #[serde(default)]
+    pub keeps_members: bool,
     /// Whether it needs the checkpoint store to be built again, and that may have lost it.
     #[serde(default)]
     pub is_unsaved: bool,
@@ -304,6 +307,7 @@ impl Deployment {
             emptied_at: 0,
             retried_after: None,
             has_let_go: false,
+            keeps_members: false,
             is_unsaved: false,
             start: None,
             feeds_sink: false,

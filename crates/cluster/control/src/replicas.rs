@@ -18,7 +18,8 @@
 //! its worker is evicted, as the record of what must be recovered.
 
 use crate::{
-    Build, ControlState, Deployment, Grid, HistorySource, Layout, Lifecycle, ViewId, WorkerId,
+    Build, ControlState, Deployment, DerivedRows, Grid, HistorySource, Layout, Lifecycle,
+    Placement, ViewId, WorkerId,
 };
 
 impl ControlState {
@@ -29,14 +30,24 @@ impl ControlState {
             self.abort_build(view, why);
         }
         self.abandon_checkpoint_that_needs(worker);
-        let deployment = self.edit_layout().views.get_mut(&view)?;
+        let interrupts = self.rules.resyncs_returned_cells;
+        let Layout { views, workers, .. } = self.edit_layout();
+        let deployment = views.get_mut(&view)?;
         for grid in &mut deployment.grids {
             grid.drop_copies(worker);
         }
         if let Some((Lifecycle::Recovering(build), serving)) =
             Some(&mut deployment.lifecycle).zip(deployment.grids.last())
         {
-            build.give_up_new_cells(worker, serving);
+            let returned = build.give_up_new_cells(worker, serving);
+            // The snapshot for that index went to the lost cell, so the old one cannot be resynced by it.
+            let will_serve = |it: &Placement| workers.contains_key(&it.worker);
+            if interrupts
+                && build.grid.derived == DerivedRows::Resynced
+                && returned.iter().any(will_serve)
+            {
+                build.grid.derived = DerivedRows::Interrupted;
+            }
         }
         deployment.lifecycle.build_mut()?.grid.drop_copies(worker);
         Some(())
@@ -88,14 +99,17 @@ impl Deployment {
 }
 
 impl Build {
-    /// Puts the serving cell back at each index whose new cell is on `worker`.
-    fn give_up_new_cells(&mut self, worker: WorkerId, serving: &Grid) {
+    /// Puts the serving cell back at each index whose new cell is on `worker`, and returns those.
+    fn give_up_new_cells(&mut self, worker: WorkerId, serving: &Grid) -> Vec<Placement> {
+        let mut returned = Vec::new();
         for (index, old) in serving.cells.iter().enumerate() {
             let cell = self.grid.cells.get(index);
             if cell.is_some_and(|cell| cell.worker == worker && self.is_new(cell)) {
                 self.grid.cells[index] = *old;
+                returned.push(*old);
             }
         }
+        returned
     }
 }
 
@@ -109,5 +123,72 @@ impl Grid {
                 *cell = twin;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+    use std::sync::Arc;
+
+    use super::*;
+    use crate::{Command, Member, Node, Purpose, Role, Rules};
+
+    /// The rows of a view that is being resynced while its cells on workers 0 and 1 are rebuilt on 2 and 3,
+    /// once `lost` has gone too. Worker 0 is dead, and worker 1 was only silent.
+    fn after_losing(lost: WorkerId) -> DerivedRows {
+        let mut state = ControlState::default();
+        state.rules = Rules::current();
+        for sql in [
+            "CREATE STREAM s (k INT)",
+            "CREATE MATERIALIZED VIEW source AS SELECT k, count(*) AS n FROM s GROUP BY k",
+            "CREATE MATERIALIZED VIEW v AS SELECT n, count(*) FROM source GROUP BY n",
+        ] {
+            let Command::Define(definitions) = state.compile(sql) else {
+                unreachable!("it is a definition");
+            };
+            state.define(definitions).unwrap();
+        }
+        let node = |role: Role| Node {
+            name: role.name().into(),
+            incarnation: 1,
+            role,
+            address: role.name().into(),
+        };
+        for id in 1..4 {
+            let member = Member {
+                node: node(Role::Worker),
+                joined: 0,
+                draining: false,
+            };
+            state.edit_layout().workers.insert(id, member);
+        }
+        let view = state.catalog.view("v").unwrap().id;
+        let start = |state: &mut ControlState, plan, workers: [WorkerId; 2], purpose| {
+            let snapshot = HistorySource::Views {
+                router: node(Role::Router),
+                slices: vec![0],
+            };
+            let cells = (&workers.map(Some)[..], &BTreeMap::new());
+            state.start_build(view, plan, cells, vec![snapshot], purpose, String::new());
+        };
+        start(&mut state, Some(Arc::default()), [0, 1], Purpose::Backfill);
+        state.finish_build(view, 0);
+        state.interrupt(view);
+        start(&mut state, None, [2, 3], Purpose::Recovery);
+        state.drop_copies(view, lost, "it was lost");
+        state.layout.views[&view]
+            .lifecycle
+            .build()
+            .expect("it goes on")
+            .grid
+            .derived
+    }
+
+    #[test]
+    fn a_living_cell_that_a_recovery_falls_back_on_is_not_taken_for_resynced() {
+        assert_eq!(after_losing(3), DerivedRows::Interrupted);
+        // The dead cell is left for the next recovery, which brings a snapshot of its own.
+        assert_eq!(after_losing(2), DerivedRows::Resynced);
     }
 }

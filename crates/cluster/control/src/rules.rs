@@ -18,6 +18,8 @@ pub struct Rules {
     pub holds_in_doubt: bool,
     /// Whether a suspended view holds its records until they have left its range. Format 26 went by a forecast.
     pub has_pins: bool,
+    /// Whether a recovery that falls back on a living cell leaves its grid to be resynced again. Format 27 did not.
+    pub resyncs_returned_cells: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -60,6 +62,7 @@ impl Rules {
         Self {
             holds_in_doubt: true,
             has_pins: true,
+            resyncs_returned_cells: true,
             recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
@@ -72,6 +75,7 @@ impl Default for Rules {
         Self {
             holds_in_doubt: false,
             has_pins: false,
+            resyncs_returned_cells: false,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,

@@ -6,7 +6,8 @@
 //!
 //! A view changes its provider only at a version that the new one can answer. The old deployment
 //! stays for as long as a reader holds an earlier version, so a change never shows in any answer. If a
-//! shared view fails or is suspended, its views go back to deployments of their own. Where the log may
+//! shared view fails, its views go back to deployments of their own. They do so too if it is suspended,
+//! unless the leader has them [wait for it](crate::LagChange::SuspendTogether). Where the log may
 //! no longer have a view's input, that deployment [inherits](crate::ControlState::donor) the shared view's
 //! checkpoints, and keeps the rows that have its constants.
 //!
@@ -412,10 +413,14 @@ impl Instance {
                 && deployment(id).is_some_and(|it| state.retention.may_have_lost(&it.view))
                 && state.checkpoints.newest(Subject::View(id)).is_some()
         };
-        let has_failed =
-            |id| deployment(id).is_some_and(|it| !it.lifecycle.is_active()) && !is_only_record(id);
-        let can_answer = |id| deployment(id).is_some_and(|it| it.grid_at(version).is_some());
         let provider = self.provider()?;
+        let is_awaited =
+            |it: &Deployment| it.keeps_members && !it.has_let_go && it.view.id == provider;
+        let has_failed = |id| {
+            deployment(id).is_some_and(|it| !it.lifecycle.is_active() && !is_awaited(it))
+                && !is_only_record(id)
+        };
+        let can_answer = |id| deployment(id).is_some_and(|it| it.grid_at(version).is_some());
         if self.wanted != view && has_failed(self.wanted) {
             // A replacement is given up instead, since the old view still has its rows.
             if state.catalog.pending_views().any(|it| it.id == view) {

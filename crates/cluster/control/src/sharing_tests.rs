@@ -11,6 +11,10 @@ use crate::{
 
 /// The state after the suspension, and the view's id.
 fn suspended(can_inherit: bool) -> (ControlState, ViewId) {
+    after(LagChange::Suspend("it is large".into()), can_inherit)
+}
+
+fn after(change: LagChange, can_inherit: bool) -> (ControlState, ViewId) {
     let mut state = ControlState::default();
     for sql in [
         "CREATE STREAM s (k INT, x INT)",
@@ -68,7 +72,7 @@ fn suspended(can_inherit: bool) -> (ControlState, ViewId) {
         failures: Default::default(),
     });
     state.change_checkpoints(CheckpointChange::ArchiveDamaged);
-    state.change_lag(SHARED_IDS, LagChange::Suspend("it is large".into()));
+    state.change_lag(SHARED_IDS, change);
     state.change_providers();
     state.prune_checkpoints();
     let view = state.catalog.view("v").unwrap().id;
@@ -92,4 +96,25 @@ fn a_view_that_can_inherit_leaves_with_the_checkpoint() {
     let (state, view) = suspended(true);
     assert_eq!(state.provider(view).unwrap().view.id, view);
     assert!(state.checkpoints.newest(Subject::View(view)).is_some());
+}
+
+#[test]
+fn a_view_that_is_suspended_together_with_its_shared_view_stays_until_that_is_given_up() {
+    let (mut state, view) = after(LagChange::SuspendTogether("it is large".into()), true);
+    let provider = |state: &mut ControlState| {
+        state.change_providers();
+        state.provider(view).unwrap().view.id
+    };
+    assert_eq!(provider(&mut state), SHARED_IDS);
+    assert!(state.provider(view).unwrap().suspension().is_some());
+    state.change_lag(SHARED_IDS, LagChange::Retry);
+    assert_eq!(provider(&mut state), SHARED_IDS);
+    state.change_lag(SHARED_IDS, LagChange::Suspend("it is still large".into()));
+    assert_eq!(provider(&mut state), view);
+}
+
+#[test]
+fn a_shared_view_is_no_newer_than_the_view_that_called_for_it() {
+    let sizes = [(SHARED_IDS + 5, 100), (9, 300)];
+    assert_eq!(crate::first_to_suspend(&sizes, 1, |_| false), Some(9));
 }

@@ -176,6 +176,8 @@ pub const BUILD_RETRY_PAUSE: Duration = Duration::from_millis(300);
 pub const MAX_BUILD_RETRY_PAUSE: Duration = Duration::from_secs(2);
 /// A grid is not reshaped for fewer workers until the lost ones have had this long to return.
 pub const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
+/// The cells of a worker that was told to stop wait this long for it, if the others have no room for them.
+pub const STOPPED_WORKER_AWAITED_FOR: Duration = Duration::from_secs(20);
 /// Rows that a view lacks within this time of a change of routers may have been lost with one.
 pub const LOST_ROUTER_BLAMED_FOR: Duration = Duration::from_secs(30);
 /// A worker that took over a lost cell must be overloaded for this long before the grid is

@@ -21,7 +21,7 @@ use crate::retries::Retries;
 use crate::slowed::Slowed;
 use crate::stuck_sharing::{self, StuckSharing};
 use crate::suspects::Suspects;
-use crate::{Policy, held_input, old_versions};
+use crate::{Policy, held_input, old_versions, unsharing};
 
 /// If views hold less than this on machines that are short of memory, something else is the cause.
 const WORTH_SUSPENDING_BYTES: u64 = 256 << 20;
@@ -407,7 +407,9 @@ impl LagMonitor {
         let id = view.view.id;
         let is_stuck = !reported.has_large_write && self.stuck_sharing.is_stuck(id);
         let signs = Signs {
-            is_in_trouble: is_stuck || state.backpressure.contains_key(&id),
+            is_in_trouble: is_stuck
+                || state.backpressure.contains_key(&id)
+                || (view.retried_after.is_some() && self.retries.has_failed(id)),
             bytes: reported.limited_bytes,
             rows_received: reported.rows_received,
         };
@@ -494,7 +496,8 @@ impl LagMonitor {
             .filter(|_| now >= self.next_release)?;
         self.next_release = now + timing::MEMORY_RELEASE_TIME;
         let why = "it is large, and its workers' machines have almost no memory left";
-        Some(Change::Lag(view, LagChange::Suspend(why.into())))
+        let suspension = unsharing::suspension(state, &state.layout.views[&view], why.into());
+        Some(Change::Lag(view, suspension))
     }
 
     /// Whether a source of `view` has lately been slow, which need not have been logged yet. A suspended
@@ -525,7 +528,12 @@ impl LagMonitor {
         let outrun = detached.filter(|it| it.view.reads_views() && cut.outruns(it, &state.rules));
         outrun
             .filter(|it| state.late_source(it).is_none() && state.layout.may_suspend(it))
-            .map(|it| Change::Lag(it.view.id, LagChange::Suspend(Lag::OUTRUN.into())))
+            .map(|it| {
+                Change::Lag(
+                    it.view.id,
+                    unsharing::suspension(state, it, Lag::OUTRUN.into()),
+                )
+            })
             .collect()
     }
 }
@@ -616,8 +624,8 @@ fn over_quota(state: &ControlState, sizes: &BTreeMap<ViewId, u64>) -> Vec<Change
 
 /// How long a view's input may wait before the view is suspended.
 ///
-/// A shared view may be slow for rows that none of its views selects, and suspending it only has them
-/// built by themselves. So that happens sooner, provided that they can be built, and that it is this
+/// A shared view may be slow for rows that none of its views selects, and suspending it may only have them
+/// built by themselves. That happens sooner, provided that they can be built cheaply, and that it is this
 /// view's own work which is slow: more builds would not help a cluster that is overloaded.
 fn patience(
     state: &ControlState,
@@ -630,10 +638,14 @@ fn patience(
     let is_slow_alone = !view.view.lifted.is_empty()
         && reported.awaited.is_none()
         && state.lagging.contains_key(&id)
- // The other may be the narrow one that is to replace it, or the wide one that it is to replace.
- && state.lagging.len() <= 2 && state.lagging.keys().all(|it| *it >= skewproof_control::SHARED_IDS)
+        // The other may be the narrow one that is to replace it, or the wide one that it is to replace.
+        && state.lagging.len() <= 2
+        && state.lagging.keys().all(|it| *it >= skewproof_control::SHARED_IDS)
         && state.layout.views.values().any(is_other);
-    if !is_slow_alone || state.check_rebuildable(&view.view).is_err() {
+    if !is_slow_alone
+        || !unsharing::is_cheap(state, view)
+        || state.check_rebuildable(&view.view).is_err()
+    {
         return policy.suspend_after;
     }
     let readers = stuck_sharing::readers(state, id);
@@ -682,7 +694,7 @@ fn judge(
     };
     if let Some((why, is_final)) = setback {
         return Some(match is_final && may_suspend() {
-            true => LagChange::Suspend(why),
+            true => unsharing::suspension(state, view, why),
             false => LagChange::Detach(why),
         });
     }
@@ -702,7 +714,7 @@ fn judge(
         // A source's old versions cost more the older they are, so starting from its newest may help.
         Some(match view.reads_views() && !was_detached {
             true => LagChange::Detach(why),
-            false => LagChange::Suspend(why),
+            false => unsharing::suspension(state, view, why),
         })
     } else if lag.is_none() {
         let why = || match reported.work_left() {

@@ -70,6 +70,7 @@ mod stuck_sharing;
 mod survivors;
 mod suspects;
 mod twins;
+mod unsharing;
 mod views;
 mod width;
 mod witnesses;

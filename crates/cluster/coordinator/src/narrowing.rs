@@ -14,7 +14,7 @@ const MANY_ROWS: u64 = 1 << 20;
 
 /// What is known of a shared view.
 pub struct Signs {
-    /// Whether it is stuck, or has input refused.
+    /// Whether it is stuck, has input refused, or keeps being suspended.
     pub is_in_trouble: bool,
     pub bytes: u64,
     pub rows_received: u64,

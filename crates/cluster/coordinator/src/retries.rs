@@ -119,6 +119,11 @@ impl Retries {
         is_retried && since.is_some_and(|since| now >= since + timing::RETRY_SUCCEEDS_AFTER)
     }
 
+    /// Whether an attempt before the present one has failed.
+    pub fn has_failed(&self, id: ViewId) -> bool {
+        self.0.get(&id).is_some_and(|attempts| attempts.count > 1)
+    }
+
     /// How many times as long as usual the input of the view with this id may wait.
     pub fn patience(&self, id: ViewId) -> u32 {
         let count = self.0.get(&id).map_or(0, |attempts| attempts.count);
