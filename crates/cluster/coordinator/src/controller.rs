@@ -21,13 +21,14 @@ use skewproof_join::{can_shed, join_graph};
 use skewproof_net::PlanStatus;
 use skewproof_query::{Value, View};
 
+use crate::absences::Absences;
 use crate::builds::Scope;
 use crate::gauges::Gauges;
 use crate::laggards::Laggards;
 use crate::liveness::Liveness;
 use crate::overflows::{Outlook, Overflows, Remedy};
 use crate::placement::CellCounts;
-use crate::reshape_delay::ReshapeDelay;
+use crate::reshape_delay::{ReshapeDelay, Workers};
 use crate::stored::StoredSamples;
 use crate::suspects::Suspects;
 use crate::width::{Width, is_always_wide};
@@ -47,6 +48,7 @@ pub struct Review<'a> {
     pub policy: &'a Policy,
     pub stability: Stability,
     pub suspects: Suspects,
+    pub absences: &'a Absences,
     /// How many workers may be given cells of some view.
     pub workers: usize,
     /// Each controller adds the cells that it places, so that the next one sees them.
@@ -136,6 +138,7 @@ impl ViewController {
         (review.loads).prepare_for(replicas, self.laggards.recent(layout), without_store);
         let may_build = review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
             && review.loads.workers() > 0
+            && !review.absences.are_awaited(liveness.now)
             && review.liveness.now >= self.next_build;
         match (&deployment.lifecycle, deployment.serving()) {
             (Lifecycle::Created, _) if may_build => Vec::from_iter(self.start_first_build(review)),
@@ -487,10 +490,11 @@ impl ViewController {
         let cells = self.gauges.read(self.view, &state.layout, liveness, grid);
         let (present, stability) = (review.loads.workers(), review.stability.since_change);
         let members = state.layout.workers.values();
-        let counts = (
+        let counts = Workers {
             present,
-            members.filter(|it| liveness.is_leaving(&it.node)).count(),
-        );
+            leaving: members.filter(|it| liveness.is_leaving(&it.node)).count(),
+            expected: review.absences.len(),
+        };
         let workers = (self.reshape_delay).workers(state, grid, &cells, counts, stability, now);
         let situation = Situation {
             plan: &grid.plan,

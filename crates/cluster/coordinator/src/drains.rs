@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use skewproof_control::{Change, ControlState, Deployment, Layout, Node, ViewId, WorkerId};
 use skewproof_query::Replicas;
 
+use crate::absences::Absences;
 use crate::liveness::Liveness;
 use crate::room::{Room, USABLE};
 
@@ -28,6 +29,7 @@ pub struct Drains {
     footprints: BTreeMap<ViewId, Footprint>,
     /// The draining workers that the views cannot do without.
     waiting: BTreeSet<Node>,
+    pub absences: Absences,
 }
 
 impl Drains {
@@ -52,7 +54,7 @@ impl Drains {
 
     /// Whether `node` is draining, and the views cannot do without it.
     pub fn needs(&self, node: &Node) -> bool {
-        self.waiting.contains(node)
+        self.waiting.contains(node) || self.absences.keeps_cells(node)
     }
 
     /// The members of which that is so.
@@ -63,12 +65,15 @@ impl Drains {
 
     /// Whether any member is draining, or was at the last review.
     pub fn are_under_way(&self, layout: &Layout) -> bool {
-        !self.waiting.is_empty() || layout.workers.values().any(|it| it.draining)
+        !self.waiting.is_empty()
+            || self.absences.len() > 0
+            || layout.workers.values().any(|it| it.draining)
     }
 
     /// Takes in the newest reports, and decides again which drains wait.
     pub fn review(&mut self, state: &ControlState, liveness: &Liveness) {
         let layout = &state.layout;
+        self.absences.review(state, liveness);
         self.measure(state, liveness);
         let has_cells = |node: &&Node| {
             let mut work = liveness.report(node).into_iter().flat_map(|it| &it.views);

@@ -13,6 +13,7 @@
 //! `cuts.rs` for versions, `membership.rs` and `routers.rs` for nodes, `controller.rs` for each view, and
 //! `checkpoints.rs`.
 
+mod absences;
 mod activation;
 mod announcements;
 mod builds;

@@ -4,7 +4,7 @@
 //! moves. Reshaping the grid would move nearly all the state, and would help only those few
 //! workers. So it waits for the lost workers to come back. If only a few were lost, it also waits
 //! until a worker with two cells is overloaded. It does not wait while those cells take memory for
-//! want of which input is refused, or a view is suspended.
+//! want of which input is refused, or a view is suspended, unless the workers were [told to stop](crate::absences).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -18,20 +18,33 @@ const CELLS_FOR_EACH_SHARED: usize = 10;
 /// catch up.
 const OVERLOADED_FRACTION: f64 = 0.5;
 
+#[derive(Clone, Copy, Default)]
+pub struct Workers {
+    /// Those that can hold cells.
+    pub present: usize,
+    /// The members that have been told to stop.
+    pub leaving: usize,
+    /// Those, and the ones that have stopped and are not back yet.
+    pub expected: usize,
+}
+
 #[derive(Default)]
 pub struct ReshapeDelay {
     overloaded_since: Option<Duration>,
 }
 
 impl ReshapeDelay {
-    /// How many workers to plan for, given that `present` workers can hold cells and the membership
-    /// has not changed for `stability`. Workers that are `leaving` are expected back, like lost ones.
+    /// How many workers to plan for, given that the membership has not changed for `stability`.
     pub fn workers(
         &mut self,
         state: &ControlState,
         grid: &Grid,
         cells: &[CellLoad],
-        (present, leaving): (usize, usize),
+        Workers {
+            present,
+            leaving,
+            expected,
+        }: Workers,
         stability: Duration,
         now: Duration,
     ) -> usize {
@@ -51,10 +64,8 @@ impl ReshapeDelay {
         // If half the cells or more have been lost, no survivor is likely to have room to spare.
         let is_pressed = (1..present).contains(&missing)
             && (!state.backpressure.is_empty() || state.layout.views.values().any(may_need_room));
-        match !is_draining
-            && !is_pressed
-            && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS)
-        {
+        let waits = !is_pressed && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS);
+        match !is_draining && (waits || missing <= expected) {
             true => present + missing,
             false => present,
         }
@@ -68,9 +79,22 @@ mod tests {
 
     /// How many workers a grid of 100 cells is planned for, at each of these seconds after a loss.
     fn planned<const N: usize>(left: u64, cpu_fraction: f64, seconds: [u64; N]) -> [usize; N] {
+        let workers = Workers {
+            present: left as usize,
+            ..Workers::default()
+        };
+        planned_in(&ControlState::default(), workers, cpu_fraction, seconds)
+    }
+
+    fn planned_in<const N: usize>(
+        state: &ControlState,
+        workers: Workers,
+        cpu_fraction: f64,
+        seconds: [u64; N],
+    ) -> [usize; N] {
         let place = |id| Placement {
             id,
-            worker: id % left,
+            worker: id % workers.present as u64,
         };
         let grid = Grid {
             has_baseline: true,
@@ -88,9 +112,23 @@ mod tests {
             cpu_fraction,
             ..CellLoad::default()
         }; 100];
-        let (mut reshape_delay, state) = (ReshapeDelay::default(), ControlState::default());
+        let mut reshape_delay = ReshapeDelay::default();
         (seconds.map(Duration::from_secs))
-            .map(|now| reshape_delay.workers(&state, &grid, &cells, (left as usize, 0), now, now))
+            .map(|now| reshape_delay.workers(state, &grid, &cells, workers, now, now))
+    }
+
+    #[test]
+    fn refused_input_cuts_short_the_wait_for_lost_workers_but_not_for_stopped_ones() {
+        let mut state = ControlState::default();
+        state.backpressure =
+            std::collections::BTreeMap::from([(1, "a worker is full".into())]).into();
+        let after = |expected| Workers {
+            present: 80,
+            leaving: 0,
+            expected,
+        };
+        assert_eq!(planned_in(&state, after(0), 0.1, [5]), [80]);
+        assert_eq!(planned_in(&state, after(20), 0.1, [5, 70]), [100, 100]);
     }
 
     #[test]

@@ -50,6 +50,24 @@ impl<'a> Room<'a> {
             .is_some_and(|it| it.is_empty())
     }
 
+    /// Whether these workers can take the cells of all the others, as they are. Cells are placed evenly, so
+    /// one gets its share of them, and at worst one of the largest more.
+    pub fn takes_over(&self, staying: &BTreeSet<&Node>) -> bool {
+        let views = self.sizes();
+        let all = views.values().flatten();
+        let gone = all.filter(|(node, _)| !staying.contains(**node));
+        let (lost, largest) = gone.fold((0.0, 0.0_f64), |(sum, most), (_, it)| {
+            (sum + it, most.max(*it))
+        });
+        let gained = (lost / staying.len().max(1) as f64 + largest).min(lost);
+        let has_room = |worker: &&Node| {
+            let held: f64 = views.values().filter_map(|sizes| sizes.get(*worker)).sum();
+            let limit = self.reports.get(*worker).and_then(|it| it.memory_limit);
+            limit.is_none_or(|limit| held + gained <= limit as f64 * USABLE)
+        };
+        lost == 0.0 || staying.iter().all(has_room)
+    }
+
     /// The views that must be built again to fit on these workers. `None` if they might not fit at all.
     fn views_to_spread(&self, staying: &BTreeSet<&Node>) -> Option<Vec<ViewId>> {
         // Such a view has yet to show its size.

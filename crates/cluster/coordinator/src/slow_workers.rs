@@ -10,7 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Deployment, Member, Node, Version, WorkerId, timing};
+use skewproof_control::{
+    Build, ControlState, Deployment, Grid, Member, Node, Placement, Version, WorkerId, timing,
+};
 
 use crate::liveness::Liveness;
 use crate::probation::Probations;
@@ -111,6 +113,7 @@ impl SlowWorkers {
         let most_left = (paces.len() / PROCESSES_FOR_EACH_LEFT).max(1);
         let least_late = timing::SICK_WORKER_LATE_BY.max(liveness.excusable_delay());
         let found = straggler(paces, now - self.since, timing::with_grace(least_late));
+        let found = found.filter(|it| !is_burdened(state, &it.process));
         let earlier = self.doubted.take();
         self.doubted = found.map(|mut doubt| {
             if let Some(earlier) =
@@ -225,6 +228,29 @@ fn straggler<T>(
         cpu: own.cpu,
         usual_cpu: usual(|it| it.cpu),
     })
+}
+
+/// Whether the process of `node` is filling a cell, or holds two of one view. A core that is fully used
+/// cannot show that as more work.
+fn is_burdened(state: &ControlState, node: &Node) -> bool {
+    let layout = &state.layout;
+    let is_own = |cell: &&Placement| {
+        (layout.workers.get(&cell.worker)).is_some_and(|it| it.node.process() == node.process())
+    };
+    let has_two = |grid: &Grid| {
+        let mut seen = BTreeSet::new();
+        !(grid.cells.iter().filter(is_own)).all(|cell| seen.insert(cell.worker))
+    };
+    let fills = |build: &Build| {
+        build
+            .grid
+            .cells
+            .iter()
+            .filter(is_own)
+            .any(|it| build.is_new(it))
+    };
+    layout.builds().any(|(_, build)| fills(build))
+        || (layout.views.values().filter_map(Deployment::serving)).any(has_two)
 }
 
 /// Whether the cells of the process of `node` can be rebuilt, and fit on the other workers.

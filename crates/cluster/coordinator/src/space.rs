@@ -31,6 +31,8 @@ struct ViewSize {
     held: Bytes,
     /// The size of each serving cell.
     cells: Vec<f64>,
+    /// Whether it has lost all its cells, and with them the figures of its size.
+    is_unknown: bool,
 }
 
 impl ViewSize {
@@ -53,6 +55,7 @@ impl ViewSize {
         Self {
             cells: cells.map(|cell| size(cell.worker)).collect(),
             held,
+            is_unknown: grid.is_none() && deployment.emptied_at > 0,
         }
     }
 
@@ -123,9 +126,14 @@ impl Space {
         };
         let without =
             |(id, free): (&WorkerId, &f64)| (*id, free + size.held.get(id).unwrap_or(&0.0));
+        // Such a view gets its second copies once it has been measured again.
+        let each = match size.is_unknown {
+            true => f64::INFINITY,
+            false => size.divided_by(cells),
+        };
         Budget {
             free: self.free.iter().map(without).collect(),
-            sizes: vec![size.divided_by(cells); cells],
+            sizes: vec![each; cells],
         }
     }
 }
@@ -156,5 +164,38 @@ impl Budget {
     pub fn take(&mut self, cell: CellIndex, worker: WorkerId) {
         let size = self.size(cell);
         self.free.entry(worker).and_modify(|free| *free -= size);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_control::{ControlState, Entry, STORED};
+
+    use super::*;
+
+    #[test]
+    fn a_view_that_has_lost_its_cells_is_not_taken_for_small() {
+        let mut state = ControlState::default();
+        let definitions = [
+            "CREATE STREAM s (k INT)",
+            "CREATE MATERIALIZED VIEW v WITH (replicas = 2) AS SELECT k FROM s",
+        ];
+        for (id, sql) in (0..).zip(definitions) {
+            let command = skewproof_define::command(&state, sql).expect("it is valid");
+            let entry = Entry::Command { id, command };
+            let bytes = STORED.encode(&entry);
+            state.apply(entry, &bytes);
+        }
+        let view = state.catalog.view("v").expect("it exists").id;
+        let has_room = |emptied_at, worker| {
+            let mut layout = Layout::clone(&state.layout);
+            layout.views.edit(view, |it| it.emptied_at = emptied_at);
+            let mut space = Space::new(&layout, &Liveness::default());
+            space.free.insert(1, 100.0);
+            space.for_new_grid(view, 2).fits(0, worker)
+        };
+        assert!(has_room(0, 1), "it is new");
+        assert!(!has_room(1, 1));
+        assert!(has_room(1, 2), "that worker has no limit");
     }
 }

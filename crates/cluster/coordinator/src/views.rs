@@ -95,6 +95,7 @@ impl Views {
             liveness,
             policy,
             stability,
+            absences: &self.drains.absences,
             awaits_full: false,
         };
         let has_news = state.last_full() == state.head() && !review.suspects.is_empty();
