@@ -16,7 +16,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept, timing,
+    Address, CellId, Grid, Layout, Lifecycle, Stride, Takers, Version, ViewId, WorkerId, is_kept,
+    timing,
 };
 use skewproof_hypercube::StoredCell;
 use skewproof_join::{
@@ -28,6 +29,7 @@ use skewproof_net::{
 use skewproof_query::ViewOptions;
 use skewproof_serve::{Answering, Responder};
 use skewproof_slice::contain;
+use skewproof_transfer::Loading;
 use tokio::time::Instant;
 
 use crate::assembly::VersionInput;
@@ -486,7 +488,7 @@ impl Cells {
     pub fn receive_load(&mut self, caller: Caller, load: Load) {
         let cell = load.cell;
         if let Some(hosted) = self.cells.get_mut(&cell) {
-            hosted.receive_load(caller, load);
+            hosted.loads.add(caller, load);
             self.wake(cell);
         }
     }
@@ -620,10 +622,22 @@ impl Cells {
         }))
     }
 
-    /// Counts history that `cell` has been sent by another node.
-    pub fn note_history(&mut self, cell: CellId, bytes: usize) {
-        if let Some(hosted) = self.cells.get(&cell) {
+    /// Counts the history that a step has taken in, unless it came from this worker's `own` address.
+    /// Returns who must be answered, if the step has ended the load.
+    pub fn end_load_step(
+        &mut self,
+        cell: CellId,
+        loading: &Loading,
+        bytes: usize,
+        own: &Address,
+    ) -> Option<Caller> {
+        let hosted = self.cells.get_mut(&cell)?;
+        if hosted.loads.oldest_sender()?.address != *own {
             self.views.entry(hosted.view).or_default().work.bytes += bytes as u64;
+        }
+        match loading {
+            Loading::Unfinished => None,
+            _ => hosted.loads.finish(),
         }
     }
 
@@ -838,10 +852,12 @@ impl Cells {
                 false => work.limited_bytes,
             };
             let statements = self.cells_of(view).map(Hosted::statement_bytes);
+            let fixed = self.cells_of(view).map(|it| it.fixed_bytes);
             Footprint {
                 statement_bytes: statements.sum::<usize>() as u64,
                 view: work.view,
                 state_bytes: work.limited_bytes,
+                fixed_bytes: work.limited_bytes.min(fixed.sum::<usize>() as u64),
                 leaving_bytes: work.limited_bytes.saturating_sub(staying_bytes),
                 backlog_bytes: behind.map(|cell| cell.backlog_bytes() as u64).sum(),
                 may_suspend: view.may_suspend,

@@ -32,6 +32,7 @@ use tokio::time::Instant;
 
 use crate::attachment::Attachment;
 use crate::derived::DerivedInput;
+use crate::loads::Loads;
 use crate::repartition::Repartition;
 use crate::resync::{Resync, insert_netted};
 use crate::sampling::Sampling;
@@ -52,8 +53,6 @@ pub const ROW_BYTES: usize = 128;
 /// About what it takes to thaw a row, and to pass over one in a block that is read.
 const SECONDS_A_THAWED_ROW: f64 = 1e-6;
 const SECONDS_A_PASSED_ROW: f64 = 100e-9;
-/// Each source has one load in flight to a cell, so only repeats can exceed this.
-const MAX_WAITING_LOADS: usize = 2048;
 
 /// What a version's cut tells every cell.
 pub struct CutInfo {
@@ -102,11 +101,8 @@ pub enum Done {
         rows: usize,
         bytes: usize,
     },
-    Load {
-        caller: Rc<Caller>,
-        loading: Loading,
-        bytes: usize,
-    },
+    /// A step of the oldest load, which stays the oldest until its sender is answered.
+    Load { loading: Loading, bytes: usize },
 }
 
 struct Contents {
@@ -138,8 +134,7 @@ pub struct Hosted {
     task: Option<(Input, Task)>,
     /// Oldest first. The version that is being applied stays here, without its rows.
     queue: VecDeque<Queued>,
-    /// Oldest first. The load that is being inserted stays here too.
-    loads: VecDeque<(Rc<Caller>, Rc<Load>)>,
+    pub loads: Loads<Caller>,
     /// The plan whose rows have been queued, and what the cell will gain under each later one.
     plan: GridId,
     repartitions: BTreeMap<GridId, Repartition>,
@@ -167,6 +162,8 @@ pub struct Hosted {
     pub spare_bytes: usize,
     /// Those that it could give up by freezing rows, and still run well.
     pub freezable_bytes: usize,
+    /// Those that no freezing would free.
+    pub fixed_bytes: usize,
     pub frozen: FrozenSize,
     /// `None` if no more of its rows may freeze.
     pub allowance: Option<Allowance>,
@@ -198,7 +195,7 @@ impl Hosted {
             contents: Some(Box::new(contents)),
             task: None,
             queue: VecDeque::new(),
-            loads: VecDeque::new(),
+            loads: Loads::new(),
             plan: first.plan_id,
             plans: [(first.plan_id, first.plan.clone())].into(),
             repartitions: BTreeMap::new(),
@@ -215,6 +212,7 @@ impl Hosted {
             hot_bytes: 0,
             spare_bytes: 0,
             freezable_bytes: 0,
+            fixed_bytes: 0,
             frozen: FrozenSize::default(),
             allowance: None,
             shadowing: Shadowing::default(),
@@ -380,12 +378,6 @@ impl Hosted {
         Ok(set_aside)
     }
 
-    pub fn receive_load(&mut self, caller: Caller, load: Load) {
-        if self.loads.len() < MAX_WAITING_LOADS {
-            self.loads.push_back((Rc::new(caller), Rc::new(load)));
-        }
-    }
-
     /// Whether there is work of this kind that can be done now.
     pub fn has(&self, input: Input) -> bool {
         match input {
@@ -395,7 +387,7 @@ impl Hosted {
     }
 
     pub fn has_load(&self) -> bool {
-        !self.loads.is_empty() && self.attachment.as_ref().is_none_or(|it| it.cell.is_some())
+        self.loads.oldest().is_some() && self.attachment.as_ref().is_none_or(|it| it.cell.is_some())
     }
 
     /// Whether it may have a shadow, which gets only the input that comes in versions.
@@ -495,19 +487,12 @@ impl Hosted {
             self.measure();
         }
         let done = done?;
-        match &done {
-            Done::Version { cut, .. } => {
-                assert!(cut.version > self.applied, "a version is applied once");
-                self.applied = cut.version;
-                self.queue.pop_front();
-                self.survey();
-                self.review_shadowing();
-            }
-            Done::Load {
-                loading: Loading::Unfinished,
-                ..
-            } => {}
-            Done::Load { .. } => drop(self.loads.pop_front()),
+        if let Done::Version { cut, .. } = &done {
+            assert!(cut.version > self.applied, "a version is applied once");
+            self.applied = cut.version;
+            self.queue.pop_front();
+            self.survey();
+            self.review_shadowing();
         }
         Ok(Some(done))
     }
@@ -590,7 +575,7 @@ impl Hosted {
     }
 
     fn start_load(&mut self) -> Option<Task> {
-        let (caller, load) = self.loads.front()?.clone();
+        let load = self.loads.oldest()?.clone();
         let mut contents = self.contents.take()?;
         let time_micros = (self.attachment.take())
             .map(|it| it.take_over(&mut contents.cell, &mut contents.history));
@@ -603,11 +588,8 @@ impl Hosted {
             } = &mut *contents;
             cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
             time_micros.into_iter().for_each(|it| cell.expire(it));
-            let done = (history.advance(cell, &load)).map(|(loading, bytes)| Done::Load {
-                caller,
-                loading,
-                bytes,
-            });
+            let done = (history.advance(cell, &load))
+                .map(|(loading, bytes)| Done::Load { loading, bytes });
             freezer.end_task(cell, allowance);
             (contents, done)
         }))
@@ -617,21 +599,17 @@ impl Hosted {
     /// build that has ended without waiting for it.
     fn set_load_aside(&mut self) -> anyhow::Result<Option<Done>> {
         let is_history = |load: &Load| load.repartition.is_none() && self.takes_history;
-        let Some((caller, load)) = self.loads.pop_front_if(|(_, load)| !is_history(load)) else {
+        let Some(load) = self.loads.oldest().filter(|it| !is_history(it)) else {
             return Ok(None);
         };
         let repartition = (load.repartition).and_then(|plan| self.repartitions.get_mut(&plan));
         let resync = (self.resync.as_mut()).filter(|it| load.repartition == Some(it.grid));
         let (loading, bytes) = match (repartition, resync) {
-            (Some(repartition), _) => repartition.load(&self.program, &load)?,
-            (None, Some(resync)) => resync.load(&load)?,
+            (Some(repartition), _) => repartition.load(&self.program, load)?,
+            (None, Some(resync)) => resync.load(load)?,
             (None, None) => (Loading::Refused, 0),
         };
-        Ok(Some(Done::Load {
-            caller,
-            loading,
-            bytes,
-        }))
+        Ok(Some(Done::Load { loading, bytes }))
     }
 
     /// The cell and its readers' caches, unless a task is changing it.
@@ -669,6 +647,10 @@ impl Hosted {
             (self.hot_bytes, self.frozen) = (cell.hot_bytes(), cell.frozen_size());
             self.hot_bytes += self.shadowing.bytes();
             self.freezable_bytes = (self.allowance.as_ref()).map_or(0, |_| cell.freezable_bytes());
+            self.fixed_bytes = match self.allowance {
+                Some(_) => cell.unfreezable_bytes(),
+                None => self.hot_bytes,
+            };
             self.spare_bytes = cell.spare_bytes() * usize::from(self.frozen.segments > 0);
             self.sampling.take_from(cell);
         }

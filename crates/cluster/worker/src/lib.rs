@@ -25,7 +25,9 @@ mod gate;
 mod headroom;
 mod hosted;
 mod limits;
+mod loads;
 mod reads;
+mod refusals;
 mod repartition;
 mod resync;
 mod sampling;
@@ -494,15 +496,11 @@ impl Worker {
         }
         match slice.done {
             Some(Done::Version { cut, .. }) => self.after_version(slice.cell, &cut),
-            Some(Done::Load {
-                caller,
-                loading,
-                bytes,
-            }) => {
-                if caller.address != self.endpoint.node().address {
-                    self.cells.note_history(slice.cell, bytes);
+            Some(Done::Load { loading, bytes }) => {
+                let own = &self.endpoint.node().address;
+                if let Some(caller) = self.cells.end_load_step(slice.cell, &loading, bytes, own) {
+                    self.answer_load(&caller, loading);
                 }
-                self.answer_load(&caller, loading);
             }
             None => {}
         }
@@ -585,17 +583,16 @@ impl Worker {
         let Some(limit) = self.limits.memory.filter(|limit| held >= *limit) else {
             return BTreeMap::new();
         };
-        let kept = views.iter().filter_map(|work| {
-            let view = self.layout.views.get(&work.view)?;
-            (!self.layout.may_suspend(view)).then_some((&view.view, work.state_bytes))
-        });
         let node = &self.endpoint.node().name;
         let explain = |view: &Arc<View>| {
             let kind = view.table().map_or("view", |_| "table");
             let why = format!("is large, and {node} has reached its memory limit of {limit} bytes");
             (view.id, format!("{kind} \"{}\" {why}", view.name))
         };
-        limits::large(kept.collect(), limit).map(explain).collect()
+        let sizes = (views.iter())
+            .filter_map(|work| Some((self.layout.views.get(&work.view)?, work.state_bytes)));
+        let refused = refusals::refused(&self.layout, sizes.collect(), limit);
+        refused.map(|it| explain(&it.view)).collect()
     }
 
     /// Sets the cells' budget by what the process holds. They must just have been measured.

@@ -21,9 +21,7 @@ const MAX_STATEMENT_BYTES: u64 = 2 << 30;
 const MAX_WAITING_FOR_ONLY_COPIES: u64 = 4 << 30;
 /// Views are suspended only if those that can be hold at least one part in this many of the limit.
 /// Otherwise hundreds of small ones would go, and it would not help.
-const WORTH_SUSPENDING_DIVISOR: u64 = 10;
-/// The smallest views are spared refusals while together they hold at most one part in this many of the limit.
-const SPARED_DIVISOR: u64 = 4;
+pub const WORTH_SUSPENDING_DIVISOR: u64 = 10;
 /// A worker may pass its limit by this much while it waits to sample the cells that it is about to drop.
 const SAMPLING_SLACK_BYTES: u64 = 32 << 20;
 /// And by this much while its cells may yet freeze their way back under.
@@ -35,6 +33,8 @@ const HELD_BASE_BYTES: u64 = 64 << 20;
 pub struct Footprint {
     pub view: ViewId,
     pub state_bytes: u64,
+    /// The part of that which no freezing would free.
+    pub fixed_bytes: u64,
     /// The part of that by which its old cells exceed those that a migration is building.
     pub leaving_bytes: u64,
     /// The size of its waiting versions, if it has been left behind. Credit bounds those of others.
@@ -92,19 +92,10 @@ pub fn is_barely_over(views: &[Footprint], limit: u64) -> bool {
     state_bytes(views).saturating_sub(limit) < SAMPLING_SLACK_BYTES
 }
 
-/// Whether the worker is little enough over `limit` to give its cells time to freeze rows.
+/// Whether freezing could bring the worker back under `limit`, and it is little enough over to wait for that.
 pub fn may_freeze_back(views: &[Footprint], limit: u64) -> bool {
-    state_bytes(views).saturating_sub(limit) < FREEZING_SLACK_BYTES
-}
-
-/// Those of these views, each with its size, whose input is refused when a worker is at `limit`.
-pub fn large<V>(mut views: Vec<(V, u64)>, limit: u64) -> impl Iterator<Item = V> {
-    views.sort_by_key(|(_, bytes)| *bytes);
-    let mut total = 0;
-    views.into_iter().filter_map(move |(view, bytes)| {
-        total += bytes;
-        (total > limit / SPARED_DIVISOR).then_some(view)
-    })
+    views.iter().map(|it| it.fixed_bytes).sum::<u64>() < limit
+        && state_bytes(views).saturating_sub(limit) < FREEZING_SLACK_BYTES
 }
 
 /// The newest version that must no longer be pinned, or 0. `held` is the memory that only old versions
@@ -143,11 +134,12 @@ fn state_bytes(views: &[Footprint]) -> u64 {
 mod tests {
     use super::*;
 
-    /// The view that goes, of those with these sizes, under a limit of 100. The first is critical.
-    fn victim(sizes: &[u64]) -> Option<ViewId> {
+    /// Views of these sizes, of which nothing can freeze. The first is critical.
+    fn footprints(sizes: &[u64]) -> Vec<Footprint> {
         let footprint = |(view, bytes): (ViewId, &u64)| Footprint {
             view,
             state_bytes: *bytes,
+            fixed_bytes: *bytes,
             leaving_bytes: 0,
             backlog_bytes: 0,
             statement_bytes: 0,
@@ -156,8 +148,21 @@ mod tests {
             gives_way: false,
             is_freezing: false,
         };
-        let views = Vec::from_iter((0..).zip(sizes).map(footprint));
-        setback(&views, Some(100)).map(|(view, _)| view)
+        (0..).zip(sizes).map(footprint).collect()
+    }
+
+    /// The view that goes under a limit of 100.
+    fn victim(sizes: &[u64]) -> Option<ViewId> {
+        setback(&footprints(sizes), Some(100)).map(|(view, _)| view)
+    }
+
+    #[test]
+    fn a_worker_waits_for_freezing_only_if_that_could_bring_it_under_its_limit() {
+        let mut views = footprints(&[30, 101]);
+        views[0].fixed_bytes = 0;
+        assert!(!may_freeze_back(&views, 100));
+        views[1].fixed_bytes = 50;
+        assert!(may_freeze_back(&views, 100));
     }
 
     #[test]
@@ -167,6 +172,7 @@ mod tests {
                 statement_bytes: 0,
                 view: 0,
                 state_bytes: 300,
+                fixed_bytes: 300,
                 leaving_bytes,
                 backlog_bytes: 0,
                 may_suspend: false,
@@ -194,14 +200,6 @@ mod tests {
         let held = BTreeMap::from([(10, 40), (20, 40)]);
         assert_eq!(too_old(&held, 840 + 80, Some(1000)), 0);
         assert_eq!(too_old(&held, 900 + 80, Some(1000)), 10);
-    }
-
-    #[test]
-    fn small_views_are_spared_refusals_unless_together_they_are_large() {
-        let refused =
-            |sizes: &[u64]| large((0..).zip(sizes.to_vec()).collect(), 100).collect::<Vec<u8>>();
-        assert_eq!(refused(&[90, 1, 20]), [0]);
-        assert_eq!(refused(&[60, 15, 10, 20]), [3, 0]);
     }
 
     #[test]

@@ -74,7 +74,14 @@ impl Cell {
         rows.saturating_sub(WORKING_BYTES.max(rows / WORKING_DIVISOR))
     }
 
-    /// The part that no freezing would free.
+    /// The part that no freezing would free, unless the cell is too small for that to matter.
+    pub fn unfreezable_bytes(&self) -> usize {
+        match self.hot_bytes() > WORKING_BYTES {
+            true => self.fixed_bytes(),
+            false => 0,
+        }
+    }
+
     fn fixed_bytes(&self) -> usize {
         let staying = (0..=self.tables.len()).filter(|it| !can_freeze(&self.program, *it));
         let tables = staying.map(|it| self.numbered(it));
