@@ -14,6 +14,8 @@ use crate::{Consumer, Executor, Flow};
 
 /// What an accumulator takes when it is new, with room for the digits of an exact sum.
 const ACCUMULATOR_BYTES: usize = size_of::<Accumulator>() + 64;
+/// A set or a list has room for this many rows as soon as it has one.
+const LEAST_ROWS: usize = 4;
 
 /// What one measure knows of the rows that it has been given.
 #[derive(Clone)]
@@ -43,6 +45,14 @@ impl Accumulator {
                 _ => Contents::Rows(Vec::new()),
             },
         }
+    }
+
+    /// What it takes before its rows are counted.
+    fn least_bytes(measure: &Measure) -> usize {
+        let list = LEAST_ROWS * size_of::<Row>();
+        let set = 2 * (size_of::<HashSet<Row>>() + list);
+        let has_list = !matches!(measure.reducer, Reducer::Exact(_) | Reducer::Total { .. });
+        ACCUMULATOR_BYTES + set * usize::from(measure.distinct) + list * usize::from(has_list)
     }
 
     /// The measure's result so far. More rows may be added afterwards.
@@ -119,6 +129,8 @@ impl Executor<'_> {
             let measures = measures.iter();
             measures.map(|(_, each)| Accumulator::new(each)).collect()
         };
+        let least = measures.iter().map(|(_, it)| Accumulator::least_bytes(it));
+        let group_bytes = ACCUMULATOR_BYTES + least.sum::<usize>();
         let (mut groups, mut memory) = (IndexMap::new(), self.budget.reserve());
         if keys.is_empty() {
             groups.insert(Row::new(), new_group());
@@ -130,7 +142,7 @@ impl Executor<'_> {
             match entry {
                 indexmap::map::Entry::Occupied(_) => memory.shrink_to(before),
                 indexmap::map::Entry::Vacant(_) => {
-                    memory.add((measures.len() + 1) * ACCUMULATOR_BYTES)?;
+                    memory.add(group_bytes)?;
                 }
             }
             for (accumulator, (_, measure)) in

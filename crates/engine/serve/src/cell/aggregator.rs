@@ -24,11 +24,14 @@ use crate::protocol::{Refusal, ScanPage};
 const MAX_CONFINED_ITEMS: usize = 2 << 20;
 /// An index is used if it leads to no more than this share of the entries.
 const INDEX_SHARE: u32 = 16;
+/// A page that has little to send ends after this many times a scan's rows, so that no call outlasts its deadline.
+const SCANS_A_PAGE: usize = 4;
 
 pub(crate) struct Aggregator {
     bucketing: Arc<Bucketing>,
     share: Option<(u64, u64)>,
     max_items: usize,
+    rows_left: usize,
     /// How many cells a bucket may lie in, if those that lie in one are to be ranked here.
     bucket_spans: Option<Spans>,
     /// The ids under `below` have yet to be read: all of them, or only those `listed`.
@@ -70,6 +73,7 @@ impl Aggregator {
         Ok(Self {
             share,
             max_items: page.items as usize,
+            rows_left: limits.rows_scanned.saturating_mul(SCANS_A_PAGE),
             bucket_spans: may_rank.then(|| Spans::new(plan, &variables)),
             below,
             listed,
@@ -111,7 +115,10 @@ impl Aggregator {
             + self.page.parts.len()
             + self.page.parts.tally_bytes / ITEM_BYTES
             + self.page.rows.items();
-        let is_full = items >= self.max_items || self.confined_items >= MAX_CONFINED_ITEMS;
+        self.rows_left = self.rows_left.saturating_sub(*rows);
+        let is_full = items >= self.max_items
+            || self.confined_items >= MAX_CONFINED_ITEMS
+            || (self.rows_left == 0 && self.confined_items < self.max_items);
         if self.page.error.is_none() && self.below > 0 && !is_full {
             return None;
         }

@@ -256,6 +256,8 @@ impl SharedSelection {
             self.count_memory()?;
             self.cost.review(version, &self.tracker);
             if progress != Progress::Settled {
+                self.tracker
+                    .trace_wait(version, progress, self.audience.is_empty());
                 return Ok(progress);
             }
         }

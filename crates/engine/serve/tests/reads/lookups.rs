@@ -156,3 +156,22 @@ fn long_texts_end_pages_sooner_and_count_against_the_memory_limit() {
     .unwrap();
     assert!(claim.0.load(Relaxed) > 80_000_000);
 }
+
+#[test]
+fn a_long_scan_for_few_buckets_is_divided_among_many_calls() {
+    let mut world = World::new("SELECT k, g, max(x) AS most FROM a GROUP BY k, g");
+    world.insert("a", (0..30_000).map(|i| record(i, i % 3, 0, i)).collect());
+    world.grid.seal(0);
+    for sql in [
+        "SELECT count(*), max(most) FROM v",
+        "SELECT g, sum(most) FROM v GROUP BY g ORDER BY 2 DESC LIMIT 2",
+    ] {
+        world.grid.limits.rows_scanned = usize::MAX;
+        let whole = cost_of_aggregate(&world, sql).round_trips;
+        world.grid.limits.rows_scanned = 100;
+        assert!(
+            cost_of_aggregate(&world, sql).round_trips > 2 * whole,
+            "{sql}"
+        );
+    }
+}

@@ -437,6 +437,28 @@ impl Tracker {
         Ok(Progress::Settled)
     }
 
+    /// Logs what a search with a limit over all groups is waiting for.
+    pub fn trace_wait(&self, version: u64, progress: Progress, is_unread: bool) {
+        if self.search.is_limited && self.search.keys.has_every_group() {
+            tracing::trace!(
+                target: "searches",
+                id = self.id,
+                version,
+                ?progress,
+                is_unread,
+                parts = ?self.search.parts,
+                self.has_settled,
+                self.completions,
+                scanning = self.scanning.len(),
+                nominees = self.nominees.len(),
+                suspects = self.tally.suspects(),
+                mirrored = self.mirror.len(),
+                self.followed,
+                threshold = ?self.threshold.as_ref().and_then(|it| it.first()),
+            );
+        }
+    }
+
     /// Lowers the threshold to a row that has fallen, if enough of those are held. Unlike opening the
     /// search again, that keeps all that the cells have said.
     fn loosen(&mut self, links: &mut Links) -> bool {
