@@ -288,4 +288,62 @@ mod tests {
         assert!(!is_sick([1.0, 0.3, 1.0], [0.1, 0.28, 0.9]), "all are busy");
         assert!(!is_sick([1.0, 0.1, 0.2], [0.6, 0.1, 0.2]), "all are late");
     }
+
+    #[test]
+    fn a_worker_with_a_new_or_a_second_cell_is_not_judged() {
+        use skewproof_control::{DerivedRows, Entry, Lifecycle, Role, STORED};
+        let mut state = ControlState::default();
+        let definitions = [
+            "CREATE STREAM s (k INT)",
+            "CREATE MATERIALIZED VIEW v AS SELECT k FROM s",
+        ];
+        for (id, sql) in (0..).zip(definitions) {
+            let command = skewproof_define::command(&state, sql).expect("it is valid");
+            let entry = Entry::Command { id, command };
+            let bytes = STORED.encode(&entry);
+            state.apply(entry, &bytes);
+        }
+        let node = |id: WorkerId| Node {
+            name: id.to_string().into(),
+            incarnation: id,
+            role: Role::Worker,
+            address: id.to_string().into(),
+        };
+        let grid = |id, cells: [(u64, WorkerId); 3]| Grid {
+            id,
+            plan_id: 0,
+            plan: Default::default(),
+            cells: cells.map(|(id, worker)| Placement { id, worker }).into(),
+            twins: Default::default(),
+            born: 0,
+            from: 0,
+            until: 0,
+            has_baseline: true,
+            derived: DerivedRows::Complete,
+        };
+        let build = Build {
+            grid: grid(10, [(1, 0), (2, 0), (11, 2)]),
+            takeovers: None,
+            sources: Vec::new(),
+            time_micros: 0,
+        };
+        let view = state.catalog.view("v").expect("it exists").id;
+        let layout = std::sync::Arc::make_mut(&mut state.layout);
+        for id in 0..3 {
+            let member = Member {
+                node: node(id),
+                joined: 0,
+                draining: false,
+            };
+            layout.workers.insert(id, member);
+        }
+        layout.views.edit(view, |it| {
+            it.grids = vec![grid(0, [(1, 0), (2, 0), (3, 1)])];
+            it.lifecycle = Lifecycle::Migrating(build);
+        });
+        assert_eq!(
+            [0, 1, 2].map(|id| is_burdened(&state, &node(id))),
+            [true, false, true]
+        );
+    }
 }
