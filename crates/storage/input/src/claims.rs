@@ -3,6 +3,9 @@
 //! The invariant is that a commit enters only if no record of its claimed keys has entered the partition
 //! since its rows were read. Verdicts depend only on the partition's entries, so every reader agrees.
 //!
+//! A record that the duplicate filter discards has not entered, and changes nothing here. In format 27 it could,
+//! so the claims and stages of that format have variants of their own, and replay as they did.
+//!
 //! Claims also form a queue, so that the commits for one row take turns. A place in it lapses by the
 //! entries' stamps, in case its gateway has failed. A wrong clock can thus spoil the turns, but not the invariant.
 
@@ -13,8 +16,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
 use crate::entry::Entry;
-use crate::guard::{KeyPrint, key_prints};
-use crate::{Claim, Guard, Stage, Staged, Verdict, key_hashes};
+use crate::guard::{KeyPrint, key_prints, meet};
+use crate::recent::RecentIds;
+use crate::{Claim, Guard, Reach, Stage, Staged, Verdict, key_hashes};
 
 /// A claim holds others back for this long after it was last logged.
 const TURN_MICROS: u64 = 10_000_000;
@@ -27,19 +31,77 @@ const MAX_KEYS: usize = 2 * Claim::MAX_KEYS;
 
 /// What the guards in a prefix of a partition say about its later entries.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(from = "Saved", into = "Saved")]
 pub struct Claims {
     /// In the order of their turns.
     open: Vec<Open>,
     /// The ids of the entries that are [void](Guard::Void). They are rare, and may land however late.
     void: imbl::OrdSet<u64>,
     /// In the order of the log.
-    #[serde(deserialize_with = "none_if_absent")]
     staged: Vec<Staged>,
+    /// The entries of the latest stages. Many commits must not make the duplicate filter forget other entries.
+    pub(crate) stage_entries: RecentIds,
 }
 
-/// The checkpoints of earlier releases end before that field.
-fn none_if_absent<'de, D: Deserializer<'de>>(rest: D) -> Result<Vec<Staged>, D::Error> {
-    Ok(Vec::deserialize(rest).unwrap_or_default())
+/// [`Claims`] in a checkpoint. That is encoded by position, so what the items of a list have gained comes last.
+#[derive(Serialize, Deserialize)]
+struct Saved {
+    open: Vec<Open>,
+    void: imbl::OrdSet<u64>,
+    #[serde(deserialize_with = "none_if_absent")]
+    staged: Vec<Staged>,
+    /// One for each of `open`.
+    #[serde(deserialize_with = "none_if_absent")]
+    reaches: Vec<Option<Reach>>,
+    /// One for each of `staged`.
+    #[serde(deserialize_with = "none_if_absent")]
+    ignores_repeats: Vec<bool>,
+    #[serde(deserialize_with = "none_if_absent")]
+    stage_entries: RecentIds,
+}
+
+/// The checkpoints of earlier releases end before such a field.
+fn none_if_absent<'de, D: Deserializer<'de>, T: Default + Deserialize<'de>>(
+    rest: D,
+) -> Result<T, D::Error> {
+    Ok(T::deserialize(rest).unwrap_or_default())
+}
+
+impl From<Claims> for Saved {
+    fn from(
+        Claims {
+            open,
+            void,
+            staged,
+            stage_entries,
+        }: Claims,
+    ) -> Self {
+        Self {
+            reaches: open.iter().map(|it| it.reach).collect(),
+            ignores_repeats: staged.iter().map(|it| it.ignores_repeats).collect(),
+            open,
+            void,
+            staged,
+            stage_entries,
+        }
+    }
+}
+
+impl From<Saved> for Claims {
+    fn from(mut saved: Saved) -> Self {
+        for (open, reach) in saved.open.iter_mut().zip(saved.reaches) {
+            open.reach = reach;
+        }
+        for (staged, ignores) in saved.staged.iter_mut().zip(saved.ignores_repeats) {
+            staged.ignores_repeats = ignores;
+        }
+        Self {
+            open: saved.open,
+            void: saved.void,
+            staged: saved.staged,
+            stage_entries: saved.stage_entries,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -51,9 +113,17 @@ struct Open {
     entries_since: u32,
     /// Whether no record of its keys has entered since it was last logged.
     is_intact: bool,
+    /// `None` for a [`Guard::EarlierClaim`].
+    #[serde(skip)]
+    reach: Option<Reach>,
 }
 
 impl Open {
+    /// The keys whose commits take turns with it, as in a [`Claim`].
+    fn held_keys(&self) -> Option<&[u64]> {
+        (self.claim.keys.as_deref()).filter(|_| self.reach != Some(Reach::Table))
+    }
+
     fn has_turn(&self, time_micros: i64) -> bool {
         self.logged_micros.abs_diff(time_micros) <= TURN_MICROS
     }
@@ -70,6 +140,27 @@ pub(crate) struct Moment {
     pub time_micros: i64,
 }
 
+/// Consecutive rows of a section, of which some have entered their table.
+pub(crate) struct Arrival<'a> {
+    pub run: Range<usize>,
+    /// Those of the section that have entered, ascending. None comes after the run.
+    pub admitted: &'a [Range<usize>],
+}
+
+impl Arrival<'_> {
+    /// The rows that count as having entered. Format 27 counted the whole run.
+    pub fn rows(&self, ignores_repeats: bool) -> impl Iterator<Item = usize> {
+        let (ranges, first) = match ignores_repeats {
+            true => (self.admitted, self.run.start),
+            false => (std::slice::from_ref(&self.run), 0),
+        };
+        let within = &ranges[ranges.partition_point(|it| it.end <= first)..];
+        within
+            .iter()
+            .flat_map(move |it| it.start.max(first)..it.end)
+    }
+}
+
 impl Claims {
     /// The stages that have not ended.
     pub fn staged(&self) -> &[Staged] {
@@ -82,7 +173,13 @@ impl Claims {
     }
 
     /// Keeps `entry`, which `stage` heads, if the verdict is [`Verdict::Unchanged`].
-    pub(crate) fn stage(&mut self, stage: &Arc<Stage>, entry: Bytes, at: Moment) -> Verdict {
+    pub(crate) fn stage(
+        &mut self,
+        stage: &Arc<Stage>,
+        entry: Bytes,
+        ignores_repeats: bool,
+        at: Moment,
+    ) -> Verdict {
         let keys = stage.keys.as_deref();
         let is_ahead = |it: &Staged| {
             stage.is_joint && stage.is_judged() && it.stage.is_joint && it.holds(at.table, keys)
@@ -93,7 +190,7 @@ impl Claims {
             None => Verdict::Unchanged,
         };
         if verdict == Verdict::Unchanged {
-            (self.staged).push(Staged::new(at.table, stage.clone(), entry));
+            (self.staged).push(Staged::new(at.table, stage.clone(), entry, ignores_repeats));
         }
         verdict
     }
@@ -140,10 +237,10 @@ impl Claims {
                 }
                 Some(verdict)
             }
-            Guard::Claim(ref claim, round) => {
-                let own = self.open(claim, round, at);
-                Some(self.verdict(Some(own), None, (claim.since, false), at))
+            Guard::Claim(ref claim, round, reach) => {
+                Some(self.claim(claim, round, Some(reach), at))
             }
+            Guard::EarlierClaim(ref claim, round) => Some(self.claim(claim, round, None, at)),
             Guard::Release(id) => {
                 self.open.retain(|it| it.claim.id != id);
                 None
@@ -151,21 +248,25 @@ impl Claims {
             Guard::Continued
             | Guard::Void
             | Guard::Stage(_)
+            | Guard::EarlierStage(_)
             | Guard::EndStage { .. }
+            | Guard::EarlierEndStage(..)
             | Guard::Held(..) => None,
         }
     }
 
-    /// Notes that these `rows` of a section have entered its table. They come after so many of the `stages`.
-    pub(crate) fn notice(&mut self, keys: &mut SectionKeys, rows: Range<usize>, stages: usize) {
+    /// Notes that some rows of a section have entered its table. They come after so many of the `stages`.
+    pub(crate) fn notice(&mut self, keys: &mut SectionKeys, arrival: &Arrival, stages: usize) {
         let table = keys.entry.sections[keys.section].stream;
         for earlier in (self.staged.iter_mut().take(stages)).filter(|it| it.stream == table) {
-            earlier.overtake(keys, &rows);
+            earlier.overtake(keys, arrival);
         }
-        let mut entered = None;
+        let mut entered = [None, None];
         for open in (self.open.iter_mut()).filter(|it| it.table == table && it.is_intact) {
-            let entered = entered.get_or_insert_with(|| keys.sorted(&open.claim.key_slots, &rows));
-            open.is_intact = !open.claim.meets(entered.as_deref());
+            let ignores_repeats = open.reach.is_some();
+            let sort = || keys.sorted(&open.claim.key_slots, arrival.rows(ignores_repeats));
+            let entered = entered[usize::from(ignores_repeats)].get_or_insert_with(sort);
+            open.is_intact = !meet(open.claim.keys.as_deref(), entered.as_deref());
         }
     }
 
@@ -181,13 +282,14 @@ impl Claims {
         (since, is_intact): (u64, bool),
         at: Moment,
     ) -> Verdict {
-        let keys = own.map_or(keys, |own| self.open[own].claim.keys.as_deref());
+        let keys = own.map_or(keys, |own| self.open[own].held_keys());
         // A commit that depends on no row lets puts count as later, and so those that are staged too.
         let is_awaited = |it: &Staged| {
             it.holds(at.table, keys) && (since < u64::MAX || it.stage.guard.is_some())
         };
-        let is_ahead =
-            |it: &Open| it.table == at.table && it.has_turn(at.time_micros) && it.claim.meets(keys);
+        let is_ahead = |it: &Open| {
+            it.table == at.table && it.has_turn(at.time_micros) && meet(it.held_keys(), keys)
+        };
         match self.open[..own.unwrap_or(self.open.len())]
             .iter()
             .any(is_ahead)
@@ -199,18 +301,29 @@ impl Claims {
         }
     }
 
-    /// Returns the claim's place, which it keeps if it is renewed in time.
-    fn open(&mut self, claim: &Arc<Claim>, round: u32, at: Moment) -> usize {
-        let open = Open {
+    fn claim(
+        &mut self,
+        claim: &Arc<Claim>,
+        round: u32,
+        reach: Option<Reach>,
+        at: Moment,
+    ) -> Verdict {
+        let own = self.enqueue(Open {
             table: at.table,
             claim: claim.clone(),
             round,
             logged_micros: at.time_micros,
             entries_since: 0,
             is_intact: true,
-        };
-        if let Some(own) = self.find(claim.id) {
-            if self.open[own].has_turn(at.time_micros) {
+            reach,
+        });
+        self.verdict(Some(own), None, (claim.since, false), at)
+    }
+
+    /// Returns the claim's place, which it keeps if it is renewed in time.
+    fn enqueue(&mut self, open: Open) -> usize {
+        if let Some(own) = self.find(open.claim.id) {
+            if self.open[own].has_turn(open.logged_micros) {
                 self.open[own] = open;
                 return own;
             }
@@ -256,12 +369,15 @@ impl<'a> SectionKeys<'a> {
     }
 
     /// `None` if they cannot be read, and so might be any. A table's key always has the same `slots`.
-    fn sorted(&mut self, slots: &[usize], rows: &Range<usize>) -> Option<Vec<u64>> {
+    fn sorted(&mut self, slots: &[usize], rows: impl Iterator<Item = usize>) -> Option<Vec<u64>> {
         if self.hashes.is_none() {
             let records = self.entry.batch(self.section, slots).ok()?;
             self.hashes = Some(key_hashes(&records, slots));
         }
-        let mut hashes = self.hashes.as_ref()?.get(rows.clone())?.to_vec();
+        let all = self.hashes.as_ref()?;
+        let mut hashes = rows
+            .map(|row| all.get(row).copied())
+            .collect::<Option<Vec<_>>>()?;
         hashes.sort_unstable();
         Some(hashes)
     }

@@ -10,7 +10,7 @@ use arrow::array::RecordBatch;
 use arrow::compute::concat_batches;
 
 use crate::entry::Entry;
-use crate::{Guard, Malformed, Producer, Records, Stamp, Verdict, pack_stamped};
+use crate::{Malformed, Producer, Records, Stamp, Verdict, pack_stamped};
 
 /// More than the largest request takes, with the others that may share its entry.
 const MAX_ORDINARY_BYTES: usize = 32 << 20;
@@ -46,7 +46,7 @@ impl Fresh {
     /// Whose records they are, if they have waited in a [stage](crate::Stage).
     pub fn staged_by(&self) -> Option<&Producer> {
         let last = self.entry.sections.last()?.runs.last()?;
-        matches!(self.entry.guard(), Some((_, Guard::Stage(_)))).then_some(&last.producer)
+        self.entry.guard()?.1.stage().map(|_| &last.producer)
     }
 
     /// A stream's id and a number of fresh records, for each part of the entry. A stream may have several.

@@ -25,8 +25,8 @@ pub enum Guard {
     },
     /// A later request of that commit, which shares its verdict.
     Continued,
-    /// Makes or renews a claim. It has no records. Each *round* has its number, since a failed append may land late.
-    Claim(Arc<Claim>, u32),
+    /// [`Self::Claim`] as format 27 had it. A repeat that is discarded may break it.
+    EarlierClaim(Arc<Claim>, u32),
     /// Ends the claim with this id. It has no records.
     Release(u64),
     /// Makes every later entry with this one's id a repeat. It has no records.
@@ -41,6 +41,15 @@ pub enum Guard {
         /// As in [`Self::Commit`].
         claim: Option<(u64, u32)>,
     },
+    /// [`Self::Stage`] as format 27 had it. A repeat that is discarded may overtake it.
+    EarlierStage(Arc<Stage>),
+    /// [`Self::EndStage`] as format 27 had it, with the stage's id and whether it enters. It takes one of the
+    /// places in which the duplicate filter remembers entries.
+    EarlierEndStage(u64, bool),
+    /// The rest of its entry enters only if the claim with this id and round is intact. It has no records.
+    Held(u64, u32),
+    /// Makes or renews a claim. It has no records. Each *round* has its number, since a failed append may land late.
+    Claim(Arc<Claim>, u32, Reach),
     /// Holds the rest of its entry back. It has no records.
     Stage(Arc<Stage>),
     /// Ends a stage, and is alone in its entry. Its verdict is [`Verdict::Unchanged`] if the records enter.
@@ -50,8 +59,25 @@ pub enum Guard {
         /// Whether its records enter, or are discarded.
         enters: bool,
     },
-    /// The rest of its entry enters only if the claim with this id and round is intact. It has no records.
-    Held(u64, u32),
+}
+
+impl Guard {
+    /// The stage that it heads, in whichever format.
+    pub fn stage(&self) -> Option<&Arc<Stage>> {
+        match self {
+            Self::Stage(stage) | Self::EarlierStage(stage) => Some(stage),
+            _ => None,
+        }
+    }
+}
+
+/// Which other commits take turns with a claim. Only a record of its own keys breaks it, in either case.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Reach {
+    /// Those that have one of its keys.
+    Keys,
+    /// All of its table's, since its transaction has emptied the table.
+    Table,
 }
 
 /// Asks readers to notice records of some keys, and to have other commits of those keys wait.
@@ -70,11 +96,6 @@ pub struct Claim {
 impl Claim {
     /// The most keys that fit in a request.
     pub const MAX_KEYS: usize = 2 << 20;
-
-    /// Whether it has any of `keys`, which are given as its own are.
-    pub(crate) fn meets(&self, keys: Option<&[u64]>) -> bool {
-        meet(self.keys.as_deref(), keys)
-    }
 }
 
 /// Whether two sets of keys, given as in a [`Claim`], have one in common.

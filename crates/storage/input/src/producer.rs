@@ -112,7 +112,7 @@ impl Producer {
             Self::Guarded(Guard::Stage(stage)) => {
                 size_of::<Self>() + stage.keys.as_deref().map_or(0, size_of_val)
             }
-            Self::Guarded(Guard::Claim(claim, _)) => {
+            Self::Guarded(Guard::Claim(claim, ..)) => {
                 size_of::<Self>() + claim.keys.as_deref().map_or(0, size_of_val)
             }
             Self::Topic { .. } | Self::Unnumbered { .. } | Self::Guarded(_) => size_of::<Self>(),

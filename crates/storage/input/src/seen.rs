@@ -18,24 +18,20 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use bytes::Bytes;
-use imbl::{OrdMap, Vector};
+use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::claims::{Moment, SectionKeys};
+use crate::claims::{Arrival, Moment, SectionKeys};
 use crate::entry::Entry;
+use crate::recent::RecentIds;
 use crate::{Claims, Fresh, Guard, Malformed, Producer, Stamp, Tally, Verdict};
-
-/// How many entry ids are remembered. A gateway takes at least 20 s to write that many small
-/// entries to a partition, and an append is abandoned after 5 s.
-const ENTRY_IDS_KEPT: usize = 4096;
 
 /// The sequence numbers that a partition has held so far. Cloning it is O(1).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Seen {
     streams: OrdMap<u64, StreamSeen>,
-    /// The ids of the latest entries with unnumbered records, oldest first. Repeats are listed too,
-    /// so that a reader that started later drops the same ids.
-    unnumbered_entries: Vector<u64>,
+    /// The latest entries with unnumbered records, other than stages.
+    unnumbered_entries: RecentIds,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,8 +72,15 @@ impl Seen {
         let (entry, bytes) = (Entry::open(entry.clone())?, entry);
         claims.age(entry.stamp.time_micros);
         let mut runs = entry.sections.iter().flat_map(|section| &section.runs);
-        let is_repeat = runs.any(|run| run.producer.is_unnumbered())
-            && (self.note_entry(entry.stamp.id) | claims.note_void(&entry));
+        let recent = match entry.guard() {
+            Some((_, Guard::Stage(_))) => Some(&mut claims.stage_entries),
+            // Its repeat finds the stage gone.
+            Some((_, Guard::EndStage { .. })) => None,
+            _ => (runs.any(|run| run.producer.is_unnumbered()))
+                .then_some(&mut self.unnumbered_entries),
+        };
+        let is_known = recent.map(|it| it.note(entry.stamp.id));
+        let is_repeat = is_known.is_some_and(|it| it | claims.note_void(&entry));
         let mut verdicts = BTreeMap::new();
         match entry.guard() {
             Some((table, &Guard::Held(id, round))) => {
@@ -89,13 +92,17 @@ impl Seen {
                     verdict => return Fresh::of_verdict(table, entry.stamp, verdict),
                 };
             }
-            Some((table, Guard::Stage(stage))) => {
+            Some((table, head @ (Guard::Stage(stage) | Guard::EarlierStage(stage)))) => {
                 let blank = StreamSeen::default();
                 let at = (self.streams.get(&table).unwrap_or(&blank)).moment(table, entry.stamp);
-                let verdict = (!is_repeat).then(|| claims.stage(stage, bytes, at));
+                let ignores_repeats = matches!(head, Guard::Stage(_));
+                let verdict = (!is_repeat).then(|| claims.stage(stage, bytes, ignores_repeats, at));
                 return Fresh::of_verdict(table, entry.stamp, verdict);
             }
-            Some((table, &Guard::EndStage { id, enters })) if !is_repeat => {
+            Some((
+                table,
+                &(Guard::EndStage { id, enters } | Guard::EarlierEndStage(id, enters)),
+            )) if !is_repeat => {
                 return match claims.unstage(id).filter(|_| enters) {
                     Some((staged, earlier)) => self.enter(&staged, earlier, entry.stamp, claims),
                     None => Fresh::of_verdict(table, entry.stamp, Some(Verdict::InDoubt)),
@@ -144,7 +151,11 @@ impl Seen {
                 let seen = stream.producers.entry(run.producer.counted_as());
                 seen.or_default().numbers.next += count;
                 stream.tally.records.add(count, stamp.time_micros);
-                claims.notice(&mut keys, 0..section.rows(), earlier);
+                let arrival = Arrival {
+                    run: 0..section.rows(),
+                    admitted: &standing,
+                };
+                claims.notice(&mut keys, &arrival, earlier);
             }
             rows.push(standing);
         }
@@ -205,16 +216,6 @@ impl Seen {
             }
         }
         changed
-    }
-
-    /// Remembers an entry's id, and returns whether it was known.
-    fn note_entry(&mut self, id: u64) -> bool {
-        let was_known = self.unnumbered_entries.contains(&id);
-        if self.unnumbered_entries.len() >= ENTRY_IDS_KEPT {
-            self.unnumbered_entries.pop_front();
-        }
-        self.unnumbered_entries.push_back(id);
-        was_known
     }
 }
 
@@ -280,11 +281,11 @@ impl StreamSeen {
                 }
             });
             if admitted > 0 {
-                claims.notice(
-                    &mut keys,
-                    first_row..first_row + run.rows as usize,
-                    usize::MAX,
-                );
+                let arrival = Arrival {
+                    run: first_row..first_row + run.rows as usize,
+                    admitted: &fresh,
+                };
+                claims.notice(&mut keys, &arrival, usize::MAX);
             }
             seen.duplicates += rows - admitted;
             self.tally.records.add(admitted, time_micros);
@@ -312,7 +313,7 @@ fn same_entries<K: Ord, V: PartialEq>(left: &OrdMap<K, V>, right: &OrdMap<K, V>)
 impl PartialEq for Seen {
     fn eq(&self, other: &Self) -> bool {
         same_entries(&self.streams, &other.streams)
-            && self.unnumbered_entries.iter().eq(&other.unnumbered_entries)
+            && self.unnumbered_entries == other.unnumbered_entries
     }
 }
 

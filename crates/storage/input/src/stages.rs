@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::claims::SectionKeys;
+use crate::claims::{Arrival, SectionKeys};
 use crate::guard::{KeyPrint, meet};
 use crate::{Guard, Malformed, Producer, Records, Stamp, pack_stamped};
 
@@ -60,15 +60,19 @@ pub struct Staged {
     pub(crate) entry: Bytes,
     /// Its keys that have been put since.
     overtaken: imbl::OrdSet<KeyPrint>,
+    /// Whether it was logged as a [`Guard::Stage`]. [`Claims`](crate::Claims) saves this.
+    #[serde(skip)]
+    pub(crate) ignores_repeats: bool,
 }
 
 impl Staged {
-    pub(crate) fn new(stream: u64, stage: Arc<Stage>, entry: Bytes) -> Self {
+    pub(crate) fn new(stream: u64, stage: Arc<Stage>, entry: Bytes, ignores_repeats: bool) -> Self {
         Self {
             stream,
             stage,
             entry,
             overtaken: imbl::OrdSet::new(),
+            ignores_repeats,
         }
     }
 
@@ -77,13 +81,14 @@ impl Staged {
         self.stream == table && !self.stage.is_early && meet(self.stage.keys.as_deref(), keys)
     }
 
-    /// Notes that these `rows` of a section have entered its table, and count as later.
-    pub(crate) fn overtake(&mut self, keys: &mut SectionKeys, rows: &Range<usize>) {
+    /// Notes that some rows of a section have entered its table, and count as later.
+    pub(crate) fn overtake(&mut self, keys: &mut SectionKeys, arrival: &Arrival) {
         if !self.stage.yields {
             return;
         }
         let prints = keys.prints(&self.stage.key_slots).unwrap_or_default();
-        for print in prints.get(rows.clone()).unwrap_or_default() {
+        let rows = arrival.rows(self.ignores_repeats);
+        for print in rows.filter_map(|row| prints.get(row)) {
             if meet(self.stage.keys.as_deref(), Some(&[print.0])) {
                 self.overtaken.insert(*print);
             }

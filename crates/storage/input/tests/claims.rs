@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, Float64Array, Int64Array, RecordBatch};
 use proptest::prelude::*;
 use skewproof_input::{
-    Claim, Claims, Guard, Producer, Records, Seen, Stamp, key_hashes, pack_stamped,
+    Claim, Claims, Guard, Producer, Reach, Records, Seen, Stamp, key_hashes, pack_stamped,
 };
 
 const TABLE: u64 = 7;
@@ -51,7 +51,7 @@ fn claim(id: usize, round: u32) -> anyhow::Result<Records> {
     };
     Ok(Records::none(
         TABLE,
-        Producer::Guarded(Guard::Claim(Arc::new(claim), round)),
+        Producer::Guarded(Guard::Claim(Arc::new(claim), round, Reach::Keys)),
     ))
 }
 

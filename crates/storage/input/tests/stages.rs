@@ -175,6 +175,9 @@ fn claims_that_were_saved_before_there_were_stages_are_read() -> Result<()> {
     let (open, void) = (Vec::<()>::new(), vec![5_u64]);
     let saved = postcard::to_stdvec(&(open, void))?;
     let claims: Claims = postcard::from_bytes(&saved)?;
-    assert_eq!(postcard::to_stdvec(&claims)?, [&saved[..], &[0]].concat());
+    assert_eq!(
+        postcard::to_stdvec(&claims)?,
+        [&saved[..], &[0; 4]].concat()
+    );
     Ok(())
 }

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, RecordBatch};
 use skewproof_control::timing;
-use skewproof_input::{Claim, key_hashes};
+use skewproof_input::{Claim, Reach, key_hashes};
 use skewproof_query::{Row, Selection, SqlError, Stream, Table, Value};
 use tokio::sync::OnceCell;
 use tokio::time::sleep;
@@ -47,9 +47,27 @@ pub(super) fn conflict(stream: &Stream) -> SqlError {
     ))
 }
 
-fn hash<'a>(values: impl IntoIterator<Item = &'a Value>) -> u64 {
+/// The same for keys that are equal, as 1.0 and 1.000 are.
+fn hash_key<'a>(values: impl IntoIterator<Item = &'a Value>) -> u64 {
     let mut hasher = DefaultHasher::new();
     values.into_iter().for_each(|it| it.hash(&mut hasher));
+    hasher.finish()
+}
+
+/// The same only for rows that no reader could tell apart.
+fn hash_row<'a>(values: impl IntoIterator<Item = &'a Value>) -> u64 {
+    let mut hasher = DefaultHasher::new();
+    for value in values {
+        value.hash(&mut hasher);
+        match value {
+            Value::Double(number) if *number == 0.0 => number.to_bits().hash(&mut hasher),
+            Value::Decimal { scale, .. } => scale.hash(&mut hasher),
+            Value::LongDecimal(number) => number.to_string().hash(&mut hasher),
+            Value::Interval(it) => (it.months, it.days).hash(&mut hasher),
+            Value::Array(items) => hash_row(&items[..]).hash(&mut hasher),
+            _ => {}
+        }
+    }
     hasher.finish()
 }
 
@@ -63,7 +81,10 @@ impl RowsRead {
         let key = OwnRows::key_columns(table);
         let hashes = |row: &Row| {
             let values = row.iter().take(table.columns.len());
-            (hash(key.iter().filter_map(|at| row.get(*at))), hash(values))
+            (
+                hash_key(key.iter().filter_map(|at| row.get(*at))),
+                hash_row(values),
+            )
         };
         Self(rows.iter().map(hashes).collect())
     }
@@ -152,15 +173,26 @@ impl Condition {
         })
     }
 
-    /// A claim on the keys whose rows must not change.
+    /// Which other commits take turns with this one.
+    pub fn reach(&self) -> Reach {
+        self.emptied.map_or(Reach::Keys, |_| Reach::Table)
+    }
+
+    /// A claim that names all the keys within its [reach](Self::reach), as a stage must.
     pub async fn claim(&self, id: u64) -> Claim {
+        let mut claim = self.claim_on_rows(id).await;
+        claim.keys.take_if(|_| self.reach() == Reach::Table);
+        claim
+    }
+
+    /// A claim on the keys whose rows must not change.
+    pub async fn claim_on_rows(&self, id: u64) -> Claim {
         let keys = &self.dependents().await.keys;
         Claim {
             id,
             since: self.since,
             key_slots: self.key.iter().map(|at| self.stream.slot(*at)).collect(),
-            keys: (keys.len() <= Claim::MAX_KEYS && self.emptied.is_none())
-                .then(|| keys.iter().copied().collect()),
+            keys: (keys.len() <= Claim::MAX_KEYS).then(|| keys.iter().copied().collect()),
         }
     }
 
@@ -189,7 +221,7 @@ impl Condition {
     fn rank_of(&self, batch: &RecordBatch, row: usize, at: usize) -> (Value, u64) {
         let declared = &batch.columns()[..self.stream.declared_columns().len()];
         let values = Row::from_iter(declared.iter().map(|it| Value::from_array(it, row)));
-        (values[at].clone(), hash(&values))
+        (values[at].clone(), hash_row(&values))
     }
 
     fn key_of(&self, batch: &RecordBatch, row: usize) -> Row {
@@ -211,7 +243,7 @@ impl Condition {
                     let values = self.key_of(batch, row);
                     let is_provisional = is_keyless && !matches!(values[..], [Value::Int(0..)]);
                     let (own, has_basis) = (
-                        hash(&values),
+                        hash_key(&values),
                         self.basis_of(found.is_dependent.len()).is_some(),
                     );
                     let is_dependent = match self.version_column() {
@@ -249,7 +281,7 @@ impl Condition {
                 let record = first + row;
                 if let Some(basis) = self.basis_of(record).filter(|_| is_dependent[record]) {
                     let key = self.key_of(batch, row);
-                    expected.push((basis.row(hash(&key)), key));
+                    expected.push((basis.row(hash_key(&key)), key));
                 }
                 if expected.len() == KEYS_AT_ONCE
                     && !self.finds(snapshot, std::mem::take(&mut expected)).await?
@@ -331,13 +363,13 @@ impl Condition {
                 if values.any(|it| !it.is_null()) {
                     return Ok(false);
                 }
-                let own = earlier_puts.get(&hash(key)).zip(self.version_column());
+                let own = earlier_puts.get(&hash_key(key)).zip(self.version_column());
                 if own.is_none_or(|(own, at)| own.0 <= *known[at]) {
-                    found.insert((hash(key), hash(known)));
+                    found.insert((hash_key(key), hash_row(known)));
                 }
             }
         }
-        let rows = (expected.iter()).filter_map(|(row, key)| Some((hash(key), (*row)?)));
+        let rows = (expected.iter()).filter_map(|(row, key)| Some((hash_key(key), (*row)?)));
         let rows = rows.filter(|(key, row)| earlier_puts.get(key).is_none_or(|own| own.1 != *row));
         Ok(found == BTreeSet::from_iter(rows))
     }

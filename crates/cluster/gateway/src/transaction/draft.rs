@@ -3,7 +3,9 @@
 //! When the cluster's catalog changes, they are applied again to the new one. What they create then
 //! gets other ids, so a transaction knows its own streams by name, and all others by id.
 
-use std::collections::BTreeSet;
+use std::borrow::Borrow;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::BitOr;
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Owners};
@@ -17,10 +19,49 @@ use crate::{Marker, Snapshot};
 const DEFINITION_BYTES: usize = 16 << 10;
 const COMPILED_BYTES_PER_BYTE: usize = 16;
 
-/// Relations by their ids, each with a slot if only that column is meant.
-pub(crate) type Targets = BTreeSet<(u64, Option<usize>)>;
+/// A relation's id, with a slot if only that column is meant.
+type Target = (u64, Option<usize>);
+
+/// What a held definition may do when it is compiled again.
+#[derive(Clone, Default)]
+pub struct Targets {
+    /// What it may drop or alter.
+    harmed: BTreeSet<Target>,
+    /// Whether its transaction has read a table that it creates. IF NOT EXISTS may then not find another
+    /// session's, whose rows that read has missed.
+    must_create: bool,
+}
+
+impl Targets {
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Whether it may drop and alter nothing.
+    pub fn is_empty(&self) -> bool {
+        self.harmed.is_empty()
+    }
+}
+
+impl<T: Borrow<Target>> Extend<T> for Targets {
+    fn extend<I: IntoIterator<Item = T>>(&mut self, more: I) {
+        (self.harmed).extend(more.into_iter().map(|it| *it.borrow()));
+    }
+}
+
+impl BitOr for &Targets {
+    type Output = Targets;
+
+    fn bitor(self, other: Self) -> Targets {
+        Targets {
+            harmed: &self.harmed | &other.harmed,
+            must_create: self.must_create || other.must_create,
+        }
+    }
+}
 
 /// A CREATE, ALTER or DROP that has been checked, and not yet logged.
+#[derive(Clone)]
 pub(super) struct Definition {
     pub sql: String,
     /// What it dropped or altered in the cluster's catalog when its client sent it. It may never
@@ -46,6 +87,8 @@ pub(super) struct Tried {
     owners: Arc<Owners>,
     /// The ids of the views that they ask to have resumed.
     resumed: BTreeSet<u64>,
+    /// By the id of each stream that they create, which of them does.
+    creators: BTreeMap<u64, usize>,
 }
 
 /// What a statement needs to know about the earlier statements of its transaction.
@@ -135,7 +178,10 @@ impl Changes {
         }
         let earlier_bytes = held.definitions.last().map_or(0, |it| it.total_bytes);
         held.definitions.push(Arc::new(Definition {
-            targets: targets_in(&tried.base, &defined),
+            targets: Targets {
+                harmed: targets_in(&tried.base, &defined),
+                must_create: false,
+            },
             ended: names_ended(&before, &tried.catalog, &defined),
             builds: [&defined.view, &defined.resumed, &defined.existing_view]
                 .into_iter()
@@ -181,6 +227,7 @@ impl Changes {
             catalog: state.catalog.clone(),
             owners: state.owners.clone(),
             resumed: BTreeSet::new(),
+            creators: BTreeMap::new(),
         });
         while let Some(next) = self.definition(tried.definitions)? {
             let defined = Box::pin(self.try_next(state, &mut tried, &next.sql)).await?;
@@ -198,6 +245,16 @@ impl Changes {
             written: written.map(|it| it.stream.name.clone()).collect(),
             tried,
         })
+    }
+
+    /// Notes that a statement reads the table of this name in `draft`.
+    pub(super) fn note_table_read(&self, draft: &Draft, name: &str) -> Result<(), SqlError> {
+        let (table, mut held) = (draft.catalog().stream(name), self.held()?);
+        let creator = table.and_then(|it| draft.tried.creators.get(&it.id));
+        if let Some(definition) = creator.and_then(|at| held.definitions.get_mut(*at)) {
+            Arc::make_mut(definition).targets.must_create = true;
+        }
+        Ok(())
     }
 
     fn definition(&self, index: usize) -> Result<Option<Arc<Definition>>, SqlError> {
@@ -233,30 +290,36 @@ impl Changes {
             catalog.complete_replacement(replacement);
         }
         tried.resumed.extend(catalog.resumed_by(&defined));
+        let created = defined.stream.as_ref().map(|it| (it.id, tried.definitions));
+        tried.creators.extend(created);
         tried.catalog = Arc::new(catalog);
         tried.definitions += 1;
         Ok(defined)
     }
 }
 
-/// Fails if a definition drops or alters anything in `base` that is not `allowed`.
+/// Fails if a definition does anything to `base` that is not `allowed`.
 pub(crate) fn check_targets(
     base: &Catalog,
     defined: &Defined,
     allowed: &Targets,
 ) -> Result<(), SqlError> {
+    if allowed.must_create && defined.stream.is_none() {
+        let why = "another session has created a table that this transaction has created and read";
+        return Err(SqlError::new("40001", why));
+    }
     let why = match defined.altered.is_empty() {
         true => "a DROP would now remove something that another session has created since",
         false => "an ALTER would now change something that another session has created since",
     };
-    let targets = targets_in(base, defined);
+    let (targets, allowed) = (targets_in(base, defined), &allowed.harmed);
     match (targets.difference(allowed)).all(|(id, _)| allowed.contains(&(*id, None))) {
         true => Ok(()),
         false => Err(SqlError::new("40001", why)),
     }
 }
 
-fn targets_in(base: &Catalog, defined: &Defined) -> Targets {
+fn targets_in(base: &Catalog, defined: &Defined) -> BTreeSet<Target> {
     let dropped = dropped_from(base, defined).into_iter().map(|id| (id, None));
     let is_stored = |(id, slot): &&(u64, Option<usize>)| {
         (base.streams()).any(|it| it.id == *id && *slot < Some(it.slots_used()))

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use skewproof_input::{Claim, Guard, Producer, Records, Verdict, key_hashes};
+use skewproof_input::{Claim, Guard, Producer, Reach, Records, Verdict, key_hashes};
 use skewproof_query::{SqlError, Stream};
 use tokio::time::{Instant, sleep};
 
@@ -28,7 +28,7 @@ impl Client {
             key_slots: key.iter().map(|at| table.slot(*at)).collect(),
             keys: Some(keys.into_iter().collect()),
         };
-        let mut turn = Turn::new(self, table, Arc::new(claim));
+        let mut turn = Turn::new(self, table, Arc::new(claim), Reach::Keys);
         let deadline = Instant::now() + MAX_CONTENDING;
         while Instant::now() < deadline {
             match turn.renew().await {

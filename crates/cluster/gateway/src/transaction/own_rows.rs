@@ -109,6 +109,7 @@ impl OwnRows {
 impl Changes {
     /// What the transaction has written to the table of this name in `draft`.
     pub async fn own_rows(&self, draft: &Draft, name: &str) -> Result<Arc<OwnRows>, SqlError> {
+        self.note_table_read(draft, name)?;
         let (stream, mut rows, batches) = match self.held()?.written_to(name) {
             None => return Ok(Arc::default()),
             Some(written) => {

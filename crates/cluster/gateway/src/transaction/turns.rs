@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::TryFutureExt;
 use skewproof_follower::home_of;
-use skewproof_input::{Claim, Guard, Producer, Receipt, Records, Refusal, Saving, Verdict};
+use skewproof_input::{Claim, Guard, Producer, Reach, Receipt, Records, Refusal, Saving, Verdict};
 use skewproof_query::{SqlError, Stream};
 use skewproof_serve::ReadError;
 use tokio::time::{Instant, sleep};
@@ -37,17 +37,19 @@ pub(super) struct Turn {
     pub table: u64,
     partition: u32,
     pub claim: Arc<Claim>,
+    reach: Reach,
     pub round: u32,
     pub is_open: bool,
 }
 
 impl Turn {
-    pub fn new(client: &Client, table: &Stream, claim: Arc<Claim>) -> Self {
+    pub fn new(client: &Client, table: &Stream, claim: Arc<Claim>, reach: Reach) -> Self {
         Self {
             client: client.clone(),
             table: table.id,
             partition: client.guarded_home(table),
             claim,
+            reach,
             round: 0,
             is_open: true,
         }
@@ -62,7 +64,7 @@ impl Turn {
     pub async fn renew(&mut self) -> Option<(Receipt, Verdict)> {
         self.round += 1;
         let saving = self
-            .log(Guard::Claim(self.claim.clone(), self.round))
+            .log(Guard::Claim(self.claim.clone(), self.round, self.reach))
             .ok()?;
         let receipt = saving.outcome().await.ok()?;
         Some((receipt, self.client.verdict(receipt).await.ok()?))
@@ -96,7 +98,8 @@ impl Turns {
     pub(super) async fn guard(&mut self, condition: &Condition) -> Guard {
         let table = condition.stream.id;
         if let Some(turn) = self.claims.get(&table)
-            && turn.claim.keys != condition.claim(turn.claim.id).await.keys
+            && (turn.reach != condition.reach()
+                || turn.claim.keys != condition.claim_on_rows(turn.claim.id).await.keys)
         {
             self.claims.remove(&table);
         }
@@ -129,8 +132,13 @@ impl Turns {
         let turn = match self.claims.entry(table) {
             Entry::Occupied(turn) => turn.into_mut(),
             Entry::Vacant(place) => {
-                let claim = condition.claim(client.0.endpoint.unique()).await;
-                place.insert(Turn::new(client, stream, Arc::new(claim)))
+                let claim = condition.claim_on_rows(client.0.endpoint.unique()).await;
+                place.insert(Turn::new(
+                    client,
+                    stream,
+                    Arc::new(claim),
+                    condition.reach(),
+                ))
             }
         };
         while self.deadline.is_none_or(|it| Instant::now() < it) {

@@ -227,7 +227,9 @@ impl Filter {
         let fresh = seen.admit_under(entry.clone(), claims)?;
         discards.note(&fresh);
         let (mut requests, mut verdict) = (skewproof_input::unpack(entry)?, None);
-        if let Some(Producer::Guarded(Guard::Stage(_))) = requests.first().map(|it| &it.producer) {
+        if let Some(Producer::Guarded(guard)) = requests.first().map(|it| &it.producer)
+            && guard.stage().is_some()
+        {
             requests.clear();
         }
         if let Some(producer) = fresh.staged_by() {
