@@ -68,7 +68,7 @@ use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
-use skewproof_query::{Catalog, PlainView, Row, Selection, SqlError, View};
+use skewproof_query::{Catalog, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, Pace, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -415,16 +415,6 @@ impl Client {
         }
     }
 
-    /// Such a version of the view that `read` asks about, or of the one that has replaced it.
-    async fn pin_for(&self, read: Read<'_>) -> Result<Snapshot, SqlError> {
-        let view = &read.rows().view;
-        self.pin_current(|state| {
-            let view = state.catalog.successor(view).map_or(view.id, |it| it.id);
-            Pinned::View(remote::Provider::of(state, view).view)
-        })
-        .await
-    }
-
     /// The memory that its users share.
     pub fn pools(&self) -> &Pools {
         &self.0.pools
@@ -438,17 +428,28 @@ impl Client {
     /// Reads at the newest version or, if a fault ends that one, at a later one.
     pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
         self.fresh_state().await?;
-        (self.unless_lagging(&read.rows().view, self.read_newest(read))).await
+        (self.unless_lagging(&read.rows().view, self.read_newest(read, None))).await
     }
 
-    /// The caller has read back a marker.
-    async fn read_newest(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+    /// The caller has read back a marker. If it says that `read` was `bound` there, this fails rather than read
+    /// under other names.
+    async fn read_newest(
+        &self,
+        read: Read<'_>,
+        bound: Option<&Marker>,
+    ) -> Result<Fetched, SqlError> {
         let deadline = Instant::now() + timing::READ_DEADLINE;
         // A read that outlasts so many versions for want of memory would outlast the next too.
         const MAX_VERSIONS_GIVEN_UP: u32 = 3;
         let (mut backoff, mut given_up) = (Backoff::default(), 0);
         loop {
             let snapshot = self.pin_for(read).await?;
+            if bound.is_some_and(|it| !it.holds_in(&snapshot.pin.state.catalog, &read.rows().view))
+            {
+                return Err(unavailable(
+                    "a name has changed since the statement was bound",
+                ));
+            }
             match snapshot.try_read(read).await {
                 Ok(rows) => return Ok(rows),
                 Err(ReadError::Sql(error)) => return Err(error),
@@ -475,28 +476,8 @@ impl Client {
         selection: Selection,
         user: &str,
     ) -> Result<Subscription, SqlError> {
-        Ok(self
-            .marker()
-            .await?
-            .subscribe(selection, user, &Pace::default()))
-    }
-
-    /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
-    /// This gateway has applied that definition before it publishes any later version.
-    pub fn tie_to(&self, subscription: Subscription, views: Vec<Arc<PlainView>>) -> Subscription {
-        if views.is_empty() {
-            return subscription;
-        }
-        let control = self.0.control.clone();
-        subscription.only_while(move || {
-            let state = control.state();
-            let is_gone =
-                |view: &&Arc<PlainView>| state.catalog.plain_views().all(|it| it.id != view.id);
-            views.iter().find(is_gone).map_or(Ok(()), |view| {
-                let why = format!("view \"{}\" has been dropped or replaced", view.name);
-                Err(SqlError::new("42P01", why))
-            })
-        })
+        let marker = self.marker().await?;
+        (marker.subscribe(selection, Vec::new(), user, &Pace::default())).await
     }
 
     /// The rows of `skewproof.producers` now, and then their changes.

@@ -19,7 +19,7 @@ use skewproof_serve::{
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
-use crate::{Client, Cost, Fetched, ReadMemory, Snapshot, halted, unavailable};
+use crate::{Client, Cost, Fetched, Marker, ReadMemory, Snapshot, halted, unavailable};
 
 /// What has yet to be searched of one partition.
 #[derive(Clone, Copy)]
@@ -89,15 +89,22 @@ impl Snapshot {
     }
 }
 
-impl Client {
-    /// The same at the newest version, which no view has to keep meanwhile.
-    pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
-        self.fresh_state().await?;
-        (self.until_rows_match_catalog(&|_| crate::Pinned::Everything)).await?;
-        let cut = self.0.control.state().cuts.back().cloned();
-        self.records_at(asked, cut.as_deref()).await
+impl Marker {
+    /// The same at the newest version, which no view has to keep meanwhile. `None` as for [`Marker::poll`].
+    pub async fn records(&self, asked: crate::Read<'_>) -> Result<Option<Fetched>, SqlError> {
+        let view = &asked.rows().view;
+        self.first_version(view).await?;
+        let state = self.client.0.control.state();
+        if !self.holds_in(&state.catalog, view) {
+            return Ok(None);
+        }
+        let cut = state.cuts.back().cloned();
+        drop(state);
+        (self.client.records_at(asked, cut.as_deref()).await).map(Some)
     }
+}
 
+impl Client {
     async fn records_at(
         &self,
         asked: crate::Read<'_>,

@@ -20,7 +20,7 @@ use futures::StreamExt;
 use futures::future::{BoxFuture, FutureExt};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{ControlState, timing};
-use skewproof_query::{Selection, SqlError, View};
+use skewproof_query::{PlainView, Selection, SqlError, View};
 use skewproof_serve::{Class, Lane, Leaver, Pace, Standing, Subscriber, Subscription, Unavailable};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -72,15 +72,22 @@ enum Target {
 }
 
 impl Marker {
-    /// Like [`Client::subscribe`], but at any pace.
-    pub fn subscribe(&self, selection: Selection, user: &str, pace: &Pace) -> Subscription {
-        let shared = &self.client.0;
+    /// Like [`Client::subscribe`], but at any pace. It ends with the `plain_views` that were written out in it.
+    pub async fn subscribe(
+        &self,
+        selection: Selection,
+        plain_views: Vec<Arc<PlainView>>,
+        user: &str,
+        pace: &Pace,
+    ) -> Result<Subscription, SqlError> {
+        let (shared, first) = (&self.client.0, self.first_version(&selection.view).await?);
+        let condition = self.subscribers_condition(selection.view.clone(), plain_views);
         let (mut subscriber, subscription) =
-            Subscriber::counted(Some(selection), self.state.head(), &shared.slow_readers);
+            Subscriber::counted(Some(selection), first, &shared.slow_readers);
         subscriber.account = Some(shared.pools.subscriptions.account(user));
         subscriber.class = lanes::class_at(pace);
         self.client.place(subscriber);
-        subscription.at_pace(pace)
+        Ok(subscription.at_pace(pace).only_while(condition))
     }
 }
 

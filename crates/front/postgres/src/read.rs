@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::SystemTime;
 
-use futures::future::OptionFuture;
+use futures::future::{FutureExt, OptionFuture};
 use skewproof_gateway::{
     Asker, Client, Fetched, Marker, Outlet, Read, Reads, Snapshot, Unfinished,
 };
@@ -186,16 +186,20 @@ impl Reading {
         settings: &Settings,
         engine: &Engine,
         flows: Flows,
-        note: impl FnOnce(&Query, Option<&Catalog>) -> Result<(), SqlError>,
+        mut note: impl FnMut(&Query, Option<&Catalog>) -> Result<(), SqlError>,
     ) -> Result<ResultSet, SqlError> {
-        let mut context = Context::new(settings, self.started);
-        let plan = (self.bind(&mut context, |context| {
-            skewproof_sql::plan_read(context, query)
-        }))
-        .await??;
-        note(&plan, context.catalog.as_deref())?;
-        self.answer(planned(plan, &context), context, engine, flows)
-            .await
+        loop {
+            let mut context = Context::new(settings, self.started);
+            let plan = (self.bind(&mut context, |context| {
+                skewproof_sql::plan_read(context, query)
+            }))
+            .await??;
+            note(&plan, context.catalog.as_deref())?;
+            let answer = self.answer(planned(plan, &context), context, engine, flows);
+            if let Some(result) = answer.await? {
+                return Ok(result);
+            }
+        }
     }
 
     /// The same for a client that takes the rows as they come. The plan is remembered under `shaped`.
@@ -229,10 +233,20 @@ impl Reading {
         {
             (engine.plans()).learn(shaped, &planned, free, &Setting::new(catalog, settings));
         }
-        self.answer(filled, context, engine, Flows::IfAsQuick).await
+        match self
+            .answer(filled, context, engine, Flows::IfAsQuick)
+            .await?
+        {
+            Some(result) => Ok(result),
+            None => {
+                let again =
+                    self.select_noting(query, settings, engine, Flows::IfAsQuick, |_, _| Ok(()));
+                Box::pin(again).await
+            }
+        }
     }
 
-    /// The same for a query whose plan is remembered, if it is.
+    /// The same for a query whose plan is remembered, if it is and still holds.
     pub async fn select_again(
         &self,
         shaped: &Shaped,
@@ -253,10 +267,34 @@ impl Reading {
         let context = Context::new(settings, self.started);
         self.answer(planned, context, engine, Flows::IfAsQuick)
             .await
-            .map(Some)
     }
 
+    /// `None` if the names in `planned` have come to mean something else. A version has then been chosen, so
+    /// the statement need be bound only once more.
     async fn answer(
+        &self,
+        planned: Planned,
+        context: Context<'_>,
+        engine: &Engine,
+        flows: Flows,
+    ) -> Result<Option<ResultSet>, SqlError> {
+        match self.answer_as_bound(planned, context, engine, flows).await {
+            Err(error) if error == misbound() => Box::pin(self.snapshot()).await.map(|_| None),
+            result => result.map(Some),
+        }
+    }
+
+    /// Chooses the version of a statement that has been bound, and needs to read more than once.
+    async fn fix_version(&self) -> Result<(), SqlError> {
+        let bound = self.marker.get().filter(|_| !self.is_fixed());
+        let catalog = self.snapshot().await?.catalog();
+        match bound.is_none_or(|it| Arc::ptr_eq(&it.catalog(), &catalog)) {
+            true => Ok(()),
+            false => Err(misbound()),
+        }
+    }
+
+    async fn answer_as_bound(
         &self,
         planned: Planned,
         context: Context<'_>,
@@ -270,7 +308,7 @@ impl Reading {
                 let mut result = ResultSet::uncounted(plan.columns.clone(), Vec::new());
                 let rows = tokio::time::timeout(
                     limit.unwrap_or(TIME_LIMIT),
-                    Box::pin(self.run(plan, context, engine)),
+                    self.run(plan, context, engine).boxed(),
                 );
                 let (rows, memory) = rows.await.map_err(|_| timed_out())??;
                 (result.rows, result._memory.0) = (rows, Some(memory));
@@ -380,7 +418,7 @@ impl Reading {
             (sources.iter()).try_for_each(|source| writes.check(context.draft.as_ref(), source))?;
         }
         if sources.len() > 1 && sources.iter().any(|each| !matches!(each, Source::Table(_))) {
-            self.snapshot().await?;
+            self.fix_version().await?;
         }
         let (mut inputs, mut memory, mut merged_memory) =
             (Inputs::new(&self.client), Vec::new(), Vec::new());
@@ -452,7 +490,7 @@ impl Reading {
                 )
             };
             if read.has_versions() {
-                reading.snapshot().await?;
+                reading.fix_version().await?;
             }
             let stored = keep(fetch(all).await.transpose()?);
             let (own, mut rivals) = (read.own_rows().await?, Vec::new());
@@ -499,7 +537,8 @@ impl Reading {
             self.note_read(&read_of(&source)?.rows().view);
             self.snapshot().await?.records(read_of(&source)?).await
         } else {
-            self.client.records(read_of(&source)?).await
+            let marker = self.marker().await?;
+            (marker.records(read_of(&source)?).await?).ok_or_else(misbound)
         }
     }
 
@@ -507,7 +546,7 @@ impl Reading {
         self.note_read(&read.rows().view);
         match self.is_fixed() {
             true => Box::pin(self.snapshot()).await?.poll(read, asker).await,
-            false => self.marker().await?.poll(read, asker).await,
+            false => (self.marker().await?.poll(read, asker).await?).ok_or_else(misbound),
         }
     }
 
@@ -515,6 +554,11 @@ impl Reading {
     fn is_fixed(&self) -> bool {
         self.held || self.snapshot.initialized()
     }
+}
+
+/// Ends a statement that must be bound again. No client sees it.
+fn misbound() -> SqlError {
+    SqlError::new("40001", "a name has changed since the statement was bound")
 }
 
 fn read_of(source: &Source) -> Result<Read<'_>, SqlError> {

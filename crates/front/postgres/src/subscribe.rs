@@ -67,10 +67,8 @@ impl<'a> Subscribing<'a> {
         {
             charge_constants(&selection, memory)?;
             let (columns, selection) = (selection.columns.clone(), Arc::unwrap_or_clone(selection));
-            return Ok((
-                columns,
-                self.marker.subscribe(selection, self.user, &self.pace),
-            ));
+            let subscribing = (self.marker).subscribe(selection, Vec::new(), self.user, &self.pace);
+            return Ok((columns, subscribing.await?));
         }
         let subscribing = async {
             let (query, pace) = match <[_; 1]>::try_from(skewproof_sql::parse(sql)?) {
@@ -127,9 +125,9 @@ impl<'a> Subscribing<'a> {
         })?;
         memory.map_or(Ok(()), |memory| charge_constants(&selection, memory))?;
         let columns = selection.columns.clone();
-        let subscription = self.marker.subscribe(selection, self.user, pace);
         let plain_views = skewproof_sql::plain_views_in(&catalog, query);
-        Ok((columns, self.client.tie_to(subscription, plain_views)))
+        let subscribing = (self.marker).subscribe(selection, plain_views, self.user, pace);
+        Ok((columns, subscribing.await?))
     }
 }
 

@@ -132,7 +132,7 @@ async fn read_for(
     let shown = columns.iter().filter_map(Expr::as_column);
     (all.columns).extend(shown.map(|at| asked.view.columns[at].clone()));
     all.outputs.extend(columns);
-    let fetched = poll.client.read_newest(Read::Rows(&all)).await.ok()?;
+    let fetched = poll.client.read_newest(Read::Rows(&all), None).await.ok()?;
     let cost = Cost {
         rows: fetched.cost.rows / members.len() as u64,
         ..fetched.cost

@@ -10,12 +10,13 @@
 //! that is not to be had soon, or is an error, the read is answered plainly. So no decision here can
 //! change an answer.
 //!
-//! `selections.rs` and `aggregates.rs` decide for each kind of read, and `history.rs` notices what repeats.
+//! `binding.rs` says which versions suit a reader's names. `selections.rs` and `aggregates.rs` decide for each kind of read, and `history.rs` notices what repeats.
 //! `coalescing.rs` runs equal plain reads once, `lookups.rs` reads single rows together, and `admission.rs`
 //! keeps one user's scans from taking all the workers' time.
 
 mod admission;
 mod aggregates;
+mod binding;
 mod coalescing;
 mod history;
 mod listing;
@@ -106,18 +107,25 @@ impl Marker {
         self.state.catalog.clone()
     }
 
-    /// Like [`Client::read`], but uses what is kept, and keeps the read if it is worth that.
-    pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
-        let poll = Poll {
-            client: &self.client,
-            asker,
-            version: self.state.head(),
-            snapshot: None,
+    /// Like [`Client::read`], but uses what is kept, and keeps the read if it is worth that. `None` if its
+    /// names may have come to mean something else, so that it must be bound again.
+    pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Option<Fetched>, SqlError> {
+        let view = &read.rows().view;
+        let answer = async {
+            let poll = Poll {
+                client: &self.client,
+                asker,
+                version: self.first_version(view).await?,
+                snapshot: None,
+                bound: Some(self),
+            };
+            poll.answer(read).await
         };
-        (self
-            .client
-            .unless_lagging(&read.rows().view, Box::pin(poll.answer(read))))
-        .await
+        let outcome = self.client.unless_lagging(view, answer.boxed()).await;
+        // Rows that have flowed were checked as their version was chosen.
+        let has_flowed = matches!(read, Read::Export(_, outlet) if outlet.is_open());
+        let is_meant = has_flowed || self.holds_in(&self.client.catalog(), view);
+        is_meant.then_some(outcome).transpose()
     }
 }
 
@@ -153,11 +161,15 @@ impl Client {
 impl Snapshot {
     /// Like [`Snapshot::read`], but uses what is kept, and keeps the read if it is worth that.
     pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        if self.check_no_half_commit(&read.rows().view).is_err() {
+            return Box::pin(self.read(read)).await;
+        }
         let poll = Poll {
             client: &self.client,
             asker,
             version: self.version(),
             snapshot: Some(self),
+            bound: None,
         };
         Box::pin(poll.answer(read)).await
     }
@@ -172,6 +184,8 @@ struct Poll<'a> {
     version: Version,
     /// Set if no later one will.
     snapshot: Option<&'a Snapshot>,
+    /// Otherwise, where its names were found.
+    bound: Option<&'a Marker>,
 }
 
 impl Poll<'_> {
@@ -284,7 +298,7 @@ impl Poll<'_> {
                 })?
             }
             Some(snapshot) => snapshot.read(read).await?,
-            None => self.client.read_newest(read).await?,
+            None => self.client.read_newest(read, self.bound).await?,
         })
     }
 

@@ -86,7 +86,10 @@ impl Clients {
                     sleep(self.random.millis(0..300)).await;
                     snapshot.poll(read, &asker).await?
                 }
-                None => marker.poll(read, &asker).await?,
+                None => match marker.poll(read, &asker).await? {
+                    Some(fetched) => fetched,
+                    None => continue,
+                },
             };
             let version = snapshot.as_ref().map_or(fetched.version, |it| it.version());
             (self.world.verdict).count("polls of kept rows", (fetched.cost.rows == 0).into());
