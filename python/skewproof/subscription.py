@@ -2,9 +2,11 @@
 
 A paused gateway closes nothing, and its kernel answers keepalives. But even an idle cluster has several versions a
 second. So after half a second without one, the query is also opened on another gateway. The subscriber moves there
-at that one's snapshot, unless it has meanwhile been shown something newer.
+at that one's snapshot, unless it has meanwhile been shown something newer. A move always delivers a snapshot, since the
+same text may by now mean other rows. If that has the version last shown, it comes with the next.
 """
 
+import collections
 import contextlib
 import dataclasses
 import http.client
@@ -36,9 +38,21 @@ class Update:
 
     version: int
     is_snapshot: bool
-    """If so, `added` is the whole result, so forget all earlier rows. The first update is one, and so is the first after a failure."""
+    """If so, `added` is the whole result, so forget all earlier rows. The first update is one, and so is the first after a failure or a move."""
     added: list[Row]
     removed: list[Row]
+
+
+def advanced(snapshot: Update, change: Update) -> Update:
+    """The snapshot at the version of `change`."""
+    gone = collections.Counter(map(repr, change.removed))
+    rows = []
+    for row in snapshot.added + change.added:
+        if gone[repr(row)]:
+            gone[repr(row)] -= 1
+        else:
+            rows.append(row)
+    return Update(change.version, True, rows, [])
 
 
 Inbox = queue.SimpleQueue[tuple["Feed", Update | Exception]]
@@ -89,6 +103,8 @@ class Follower:
         # The first is the one in use, and the others are its rivals.
         self._feeds = [self._open(gateways)]
         self._shown: int | None = None
+        # The first feed's snapshot, while it waits for a version that has not been shown.
+        self._withheld: Update | None = None
         self._patience, self._late_at, self._reopened_at = SILENCE_SECONDS, 0.0, 0.0
 
     def close(self) -> None:
@@ -118,7 +134,11 @@ class Follower:
                 log.info("moved to another gateway at version %d", item.version)
                 self._keep(feed)
                 if item.version == self._shown:
+                    self._withheld = item
                     continue
+            if self._withheld and not item.is_snapshot:
+                item = advanced(self._withheld, item)
+            self._withheld = None
             self._shown = item.version
             if item.is_snapshot or item.added or item.removed:
                 return item
