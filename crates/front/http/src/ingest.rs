@@ -4,6 +4,7 @@
 //! go to [`Client::save`], in the `client` crate's `ingest.rs`.
 
 pub mod channel;
+mod names;
 pub mod samples;
 
 use std::collections::BTreeMap;
@@ -31,6 +32,7 @@ use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use self::names::Awake;
 use crate::body::Bodies;
 use crate::decode::too_many_records;
 use crate::{Decoder, EmptyRows, Format, Reading, Rejection, Unknown, guard};
@@ -51,6 +53,7 @@ pub struct Ingest {
     default_user: Arc<str>,
     bodies: Bodies,
     started: Instant,
+    awake: Awake,
     /// By the id of their stream.
     decoders: Mutex<BTreeMap<u64, Arc<StreamDecoder>>>,
     /// Limits the bodies that are being decoded on other threads to [`MAX_DECODERS`] small ones, and
@@ -145,6 +148,7 @@ impl Ingest {
     pub fn new(client: Client, users: Option<Users>) -> Self {
         Self {
             bodies: Bodies::new(&client),
+            awake: Awake::watch(&client),
             client,
             users,
             default_user: DEFAULT_USER.into(),
@@ -180,6 +184,7 @@ impl Ingest {
     }
 
     async fn save(&self, head: Head, body: Body) -> Result<Response, Rejection> {
+        let came = self.awake.came(&self.client);
         self.client.outlast_brief_overload().await;
         let body = self
             .bodies
@@ -209,6 +214,9 @@ impl Ingest {
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, records.request.producer()));
         if count > 0 && is_real {
+            if is_numbered {
+                came.check_request(&stream)?;
+            }
             let submitted = self.client.submit_confirmed(records, Via::Request).await?;
             let receipt = self.client.settle(vec![submitted]).await.swap_remove(0)?;
             // A request that only waits must not use up the room for other requests' bodies.

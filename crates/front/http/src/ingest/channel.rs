@@ -4,6 +4,8 @@
 //! connection's reads, the markers in the control log that confirm their names, and the answer, which
 //! covers all the batches that came before it. A batch is handed to the log as soon as a marker has followed it.
 //!
+//! A numbered channel ends at the first batch whose name means another relation than at its opening, as `names.rs` explains.
+//!
 //! Under overload a batch is not read until there is credit for it, so TCP holds back its sender.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,15 +20,15 @@ use axum::http::request::Parts;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
-use futures::future::{BoxFuture, join};
+use futures::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
 use skewproof_gateway::{Carried, Posted, Submitted, Via};
-use skewproof_query::Stream;
+use skewproof_query::{Catalog, Stream};
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Head, Ingest, Parameters, check_producer, check_right};
+use super::{Head, Ingest, Parameters, check_producer, check_right, names};
 use crate::body::{MAX_BODY_BYTES, Portions};
 use crate::{Reading, Rejection, guard};
 
@@ -75,6 +77,16 @@ struct Taken {
     _room: Claim,
 }
 
+/// The relations that a channel carries batches for.
+struct Relations {
+    /// The ids of those met so far.
+    met: BTreeSet<u64>,
+    /// If its batches are numbered, the names at its opening.
+    names: Option<Arc<Catalog>>,
+    /// Set once one of those has passed on.
+    ending: Option<Rejection>,
+}
+
 #[derive(Default, Serialize)]
 struct Answer {
     /// How many of the channel's batches are saved, or have been listed as failed.
@@ -117,7 +129,10 @@ impl Ingest {
                 return Box::pin(async move { guard::refuse(why, &parts.headers, body).await });
             }
         };
+        let is_numbered = (head.parameters.as_ref()).is_ok_and(|it| it.producer.is_some());
+        let came = is_numbered.then(|| self.awake.came(&self.client));
         Box::pin(async move {
+            let names = OptionFuture::from(came.map(|it| it.channels_names(&self.client))).await;
             let mut portions = Portions::new(body);
             if head.expects_continue {
                 // A client is told to continue only if its body is read before it is answered.
@@ -136,8 +151,15 @@ impl Ingest {
                 let reading = async {
                     // Each holds a place in `batches`, which bounds them.
                     let (arrivals, arrived) = mpsc::unbounded_channel();
-                    let reading = self.read_batches(head, portions, batches, arrivals, &held);
-                    join(reading, self.submit_batches(arrived)).await;
+                    let reading = async {
+                        (self.read_batches(head, portions, batches, arrivals, &held)).await;
+                        std::future::pending().await
+                    };
+                    tokio::select! {
+                        biased;
+                        () = reading => {}
+                        () = self.submit_batches(arrived, names) => {}
+                    }
                     std::future::pending().await
                 };
                 tokio::select! {
@@ -209,13 +231,23 @@ impl Ingest {
     }
 
     /// Hands batches to the log in order, each after the first marker that was begun since it came.
-    async fn submit_batches(&self, mut arrived: mpsc::UnboundedReceiver<Arrival>) {
-        let (mut streams, mut group) = (BTreeSet::new(), Vec::new());
+    async fn submit_batches(
+        &self,
+        mut arrived: mpsc::UnboundedReceiver<Arrival>,
+        names: Option<Arc<Catalog>>,
+    ) {
+        let mut group = Vec::new();
+        let mut relations = Relations {
+            met: BTreeSet::new(),
+            names,
+            ending: None,
+        };
         while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
             // When the last marker was begun. If it has failed, the rest of the group wait for no other.
             let mut marked = Ok(None);
             for (batch, place) in std::mem::take(&mut group) {
                 let taken = async {
+                    relations.ending.clone().map_or(Ok(()), Err)?;
                     let batch: Decoded = batch?;
                     let count = batch.records.request.count();
                     if count > 0 {
@@ -229,9 +261,12 @@ impl Ingest {
                         (marked.clone())
                             .inspect_err(|it| self.client.count_records(count, Some(it)))?;
                     }
-                    self.take(batch, &mut streams).await
+                    self.take(batch, &mut relations).await
                 };
                 place.send(taken.await);
+            }
+            if relations.ending.is_some() {
+                arrived.close();
             }
         }
     }
@@ -285,20 +320,24 @@ impl Ingest {
         })
     }
 
-    /// Hands a batch to the log once a marker has followed it. `streams` has the ids of those met so far.
-    async fn take(&self, batch: Decoded, streams: &mut BTreeSet<u64>) -> Result<Taken, Rejection> {
+    /// Hands a batch to the log once a marker has followed it.
+    async fn take(&self, batch: Decoded, relations: &mut Relations) -> Result<Taken, Rejection> {
         let head = &batch.head;
         let (stream, records) = match self.is_outdated(&batch.stream) {
             true => Box::pin(self.resolve(head, Ok(&batch.body))).await?,
             false => (batch.stream, batch.records),
         };
+        if let Some(names) = &relations.names {
+            names::check(names, &stream).inspect_err(|it| relations.ending = Some(it.clone()))?;
+        }
         let affinity = || self.client.affinity(&stream, records.request.producer());
-        let affinity = (!streams.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
+        let affinity =
+            (!relations.met.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
         let submitted = match records.request.count() {
             0 => None,
             _ => Some(self.client.submit_confirmed(records, Via::Channel).await?),
         };
-        streams.insert(stream.id);
+        relations.met.insert(stream.id);
         Ok(Taken {
             submitted,
             affinity,

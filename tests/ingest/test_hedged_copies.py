@@ -1,0 +1,60 @@
+"""Numbered records that waited in a gateway do not enter a relation that has taken their name meanwhile."""
+
+import signal
+from contextlib import closing
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
+
+import pytest
+
+from support.channels import Channel, labelled
+from support.harness import NDJSON, PATIENCE, Cluster, eventually, ndjson
+
+BODY = ndjson([{"n": 1}])
+ROTATE = "ALTER STREAM {0} RENAME TO {0}_old; CREATE STREAM {0} (n INT)"
+
+
+def connect(cluster: Cluster) -> HTTPConnection:
+    return HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
+
+
+def test_a_numbered_channel_ends_once_a_name_has_passed_on(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM carried (n INT)", gateway=1)
+    with closing(Channel(connect(cluster), "producer=p")) as channel:
+        channel.send(labelled("carried", 0, BODY))
+        assert channel.statuses(1) == [200]
+        cluster.sql(ROTATE.format("carried"))
+        channel.send(labelled("carried", 0, BODY))
+        assert channel.statuses(3) == [200, 503]
+    assert cluster.sql("SELECT count(*) FROM carried") == [(0,)]
+
+    def is_saved_by_a_new_channel() -> bool:
+        with closing(Channel(connect(cluster), "producer=p")) as channel:
+            channel.send(labelled("carried", 1, BODY))
+            return channel.statuses(1) == [200]
+
+    eventually(is_saved_by_a_new_channel)
+    cluster.await_rows("SELECT count(*) FROM carried", [(1,)])
+
+
+@pytest.mark.parametrize("way", ["channel", "request"])
+def test_what_came_while_a_gateway_was_paused_stays_out_of_a_new_stream(cluster: Cluster, way: str) -> None:
+    cluster.sql(f"CREATE STREAM {way} (n INT)", gateway=1)
+    up = "SELECT count(*) FROM skewproof.nodes WHERE role = 'gateway' AND state = 'up'"
+    cluster.await_rows(up, [(2,)])
+    cluster.produce(way, "earlier", 0, BODY, gateway=1)
+    cluster.kill("gateway-1", signal.SIGSTOP)
+    with closing(connect(cluster)) as connection:
+        try:
+            if way == "channel":
+                channel = Channel(connection, "producer=p")
+                channel.send(labelled(way, 0, BODY))
+            else:
+                connection.request("POST", f"/v1/streams/{way}/records?producer=p&sequence=0", BODY, {"Content-Type": NDJSON})
+            cluster.produce(way, "p", 0, BODY)
+            cluster.await_rows(up, [(1,)])
+            cluster.sql(ROTATE.format(way))
+        finally:
+            cluster.kill("gateway-1", signal.SIGCONT)
+        assert (channel.statuses(1)[0] if way == "channel" else connection.getresponse().status) == 503
+    assert cluster.sql(f"SELECT (SELECT count(*) FROM {way}_old), (SELECT count(*) FROM {way})") == [(2, 0)]
