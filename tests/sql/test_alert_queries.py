@@ -78,6 +78,7 @@ SETS = [
 CLOCKS = [
     "SELECT id FROM e WHERE at < now() - INTERVAL '10 minutes' AND at + n * INTERVAL '100 years' >= now()",
     "SELECT id, now() - at > '2 minutes' AS a, extract(epoch FROM now() - at) <= 60 AS b, at::date = current_date AS c FROM t",
+    "SELECT id, extract(epoch FROM now() - at) > 2.5 AS a, date_part('epoch', at - now()) > -0.1 AS b FROM t",
     "SELECT k, count(*) FILTER (WHERE at + n * INTERVAL '100 years' > date_trunc('hour', now())) FROM e GROUP BY k",
     "SELECT k FROM t GROUP BY k HAVING now() > max(at + (n - 6) * INTERVAL '100 years') OR k = 2",
 ]

@@ -3,6 +3,8 @@
 //! By default, their libraries wrap a time that is far from 1970, take JSON for any text, and pass over
 //! whatever follows a stream's end. These readers do none of that.
 
+mod pandas;
+
 use std::io::Read;
 use std::sync::Arc;
 
@@ -17,6 +19,8 @@ use parquet::basic::{ConvertedType, Type};
 use parquet::errors::ParquetError;
 use parquet::file::reader::ChunkReader;
 use parquet::schema::types::ColumnDescPtr;
+
+pub use self::pandas::{PANDAS_KEY, RangeIndex, with_index};
 
 /// The metadata of a field whose texts are JSON.
 const JSON_MARK: (&str, &str) = ("ARROW:extension:name", "arrow.json");
@@ -48,6 +52,7 @@ pub fn parquet_file<T: ChunkReader + 'static>(
     {
         let fields = metadata.schema().fields().iter();
         let schema = Schema::new(Vec::from_iter(fields.map(|it| as_written(it, &mut leaves))));
+        let schema = schema.with_metadata(metadata.schema().metadata().clone());
         let options = ArrowReaderOptions::new().with_schema(schema.into());
         metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options)?;
     }

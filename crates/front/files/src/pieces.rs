@@ -11,7 +11,7 @@ use arrow::datatypes::DataType;
 use arrow::ipc::reader::FileReader;
 use arrow::ipc::writer::StreamWriter;
 use indicatif::ProgressBar;
-use skewproof_columnar::{arrow_stream, parquet_file};
+use skewproof_columnar::{RangeIndex, arrow_stream, parquet_file, with_index};
 
 use crate::text::{self, Syntax};
 
@@ -97,7 +97,8 @@ impl Source {
             let (bytes, file) = (file.metadata()?.len(), parquet_file(file)?);
             let batches =
                 (file.metadata().file_metadata().num_rows() as u64).div_ceil(BATCH_ROWS as u64);
-            let reader = file.with_batch_size(BATCH_ROWS).build()?;
+            let index = RangeIndex::of(file.schema());
+            let reader = with_index(file.with_batch_size(BATCH_ROWS).build()?, index);
             return self.split_batches(reader, || bar.inc(bytes / batches.max(1)), give);
         }
         let mut file = BufReader::with_capacity(1 << 20, bar.wrap_read(file));
@@ -124,6 +125,8 @@ impl Source {
         advance: impl Fn(),
         give: Give,
     ) -> Result<()> {
+        let index = RangeIndex::of(&reader.schema());
+        let reader = with_index(reader, index);
         self.split_batch(&RecordBatch::new_empty(reader.schema()), give)?;
         for batch in reader {
             Some(batch?)

@@ -44,6 +44,7 @@ impl Source<'_> {
     ) -> Result<T, SqlError> {
         limits::check_tokens(&self.tokens)?;
         check_spellings(&self.tokens)?;
+        respell_copy_header(&mut self.tokens)?;
         self.tokens = crate::respell::respelled(self.tokens)?;
         contain(|| {
             let dialect = Corrected::new(self.tokens.len());
@@ -133,6 +134,29 @@ fn check_spellings(tokens: &[TokenWithSpan]) -> Result<(), SqlError> {
                 return Err(SqlError::unsupported("SELECT with nothing after it"));
             }
             _ => {}
+        }
+    }
+    Ok(())
+}
+
+/// The parser knows only TRUE and FALSE as values of COPY's option HEADER.
+fn respell_copy_header(tokens: &mut [TokenWithSpan]) -> Result<(), SqlError> {
+    if !tokens.first().is_some_and(|it| is_word(it, "COPY")) {
+        return Ok(());
+    }
+    let is_end = |it: &TokenWithSpan| is_word(it, "STDIN") || is_word(it, "STDOUT");
+    for at in tokens.iter().rposition(is_end).unwrap_or(tokens.len())..tokens.len() {
+        if let [before, name, value, ..] = &mut tokens[at..]
+            && matches!(before.token, Token::LParen | Token::Comma)
+            && is_word(name, "HEADER")
+        {
+            let text = value.token.to_string().to_lowercase();
+            match text.trim_matches(['\'', '"']) {
+                "true" | "on" | "1" => value.token = Token::make_keyword("TRUE"),
+                "false" | "off" | "0" => value.token = Token::make_keyword("FALSE"),
+                "match" => return Err(SqlError::unsupported("COPY with HEADER MATCH")),
+                _ => {}
+            }
         }
     }
     Ok(())

@@ -111,11 +111,7 @@ fn retype(array: ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
                 None => Ok(array),
             }
         }
-        Type::Real => each::<Float64Type>(numbers()?, column, |number| {
-            number
-                .to_double()
-                .filter(|double| f64::from(*double as f32) == *double)
-        }),
+        Type::Real => each::<Float64Type>(numbers()?, column, Exact::to_real),
         Type::SmallInt | Type::Int | Type::BigInt if *found == DataType::Float64 => {
             retype(integers(&array, column)?, column)
         }

@@ -1,4 +1,4 @@
-//! Integers and decimals, moved between scales only where no digit is lost.
+//! Integers and decimals, moved between scales only where no digit is lost, and rounded only into floats.
 
 /// The number `digits / 10^scale`.
 #[derive(Clone, Copy)]
@@ -64,9 +64,25 @@ impl Exact {
             .filter(|digits| digits.unsigned_abs() < limit)
     }
 
-    /// Only whole numbers, and only those that a double holds.
+    /// A whole number only if a double holds it. One with a fraction is rounded, as its digits would be.
     pub fn to_double(self) -> Option<f64> {
-        let whole = self.rescale(0)?;
+        let Some(whole) = self.rescale(0) else {
+            return self.rounded();
+        };
         (whole != i128::MAX && whole as f64 as i128 == whole).then_some(whole as f64)
+    }
+
+    /// The same for a REAL.
+    pub fn to_real(self) -> Option<f64> {
+        match self.rescale(0) {
+            Some(_) => self.to_double().filter(|it| f64::from(*it as f32) == *it),
+            None => self.rounded::<f32>().map(f64::from),
+        }
+    }
+
+    /// `None` if it has no fraction, or could round to zero.
+    fn rounded<T: std::str::FromStr>(self) -> Option<T> {
+        let has_fraction = (1..=38).contains(&self.scale);
+        has_fraction.then(|| format!("{}e-{}", self.digits, self.scale).parse().ok())?
     }
 }

@@ -63,14 +63,18 @@ fn without_difference(
     };
     match (operator, &args[..], value) {
         (Operator::Time(TimeFunction::Extract(TimeUnit::Epoch)), [age], _) => {
-            let seconds = value
-                .cast(Type::Int)
-                .ok()
-                .filter(|it| it.cast(length.ty()).as_ref() == Ok(value));
-            let Some(Value::Int(seconds)) = seconds else {
+            let (Ok(_), Ok(Value::Double(seconds))) =
+                (value.cast(Type::Int), value.cast(Type::Double))
+            else {
                 return None;
             };
-            without_difference(&interval(seconds * 1_000_000), comparison, age)
+            let micros = (seconds * 1e6).round() as i64;
+            let exact = Value::Decimal {
+                digits: micros.into(),
+                scale: 6,
+            };
+            (exact.cast(length.ty()).as_ref() == Ok(value))
+                .then(|| without_difference(&interval(micros), comparison, age))?
         }
         (Operator::Time(TimeFunction::Difference), [later, earlier], Value::Interval(length)) => {
             let micros = length.fixed_micros()?;

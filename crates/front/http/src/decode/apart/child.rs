@@ -9,7 +9,7 @@ use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use parquet::arrow::ProjectionMask;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use skewproof_columnar::{arrow_stream, parquet_file};
+use skewproof_columnar::{RangeIndex, arrow_stream, parquet_file, with_index};
 use skewproof_input::MAX_RECORDS_BYTES;
 use skewproof_query::{Stream, contain};
 
@@ -97,19 +97,19 @@ fn open(
     format: Format,
     body: Bytes,
 ) -> Result<Box<dyn RecordBatchReader>, ArrowError> {
-    if format == Format::Arrow {
-        return Ok(Box::new(arrow_stream(io::Cursor::new(body))?));
-    }
-    let file = parquet_file(body)?;
     let is_wanted =
         |name: &str| target.unknown == Unknown::Error || target.names.find(name, 0).is_some();
+    if format == Format::Arrow {
+        let reader = arrow_stream(io::Cursor::new(body))?;
+        let index = RangeIndex::of(&reader.schema()).filter(|it| is_wanted(&it.name));
+        return Ok(with_index(reader, index));
+    }
+    let file = parquet_file(body)?;
+    let index = RangeIndex::of(file.schema()).filter(|it| is_wanted(&it.name));
     let wanted = (file.schema().fields().iter().enumerate()).filter(|it| is_wanted(it.1.name()));
     let wanted = ProjectionMask::roots(file.parquet_schema(), wanted.map(|it| it.0));
-    Ok(Box::new(
-        file.with_projection(wanted)
-            .with_batch_size(BATCH_ROWS)
-            .build()?,
-    ))
+    let file = file.with_projection(wanted).with_batch_size(BATCH_ROWS);
+    Ok(with_index(file.build()?, index))
 }
 
 fn encode(batch: &RecordBatch) -> Result<Vec<u8>, ArrowError> {

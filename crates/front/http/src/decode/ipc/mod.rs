@@ -18,6 +18,7 @@ use arrow::buffer::Buffer;
 use arrow::compute::concat;
 use arrow::ipc::{self, Endianness, Message};
 use bytes::Bytes;
+use skewproof_columnar::{PANDAS_KEY, RangeIndex};
 use skewproof_query::Stream;
 
 use self::arrays::{Allowance, Arrays};
@@ -72,7 +73,8 @@ pub fn decode(
     reader.finish()
 }
 
-/// Whether a body has a field that is nested, is a UUID's bytes, or `is_passed_over`. This reader takes none.
+/// Whether a body has a field that is nested, is a UUID's bytes, or `is_passed_over`, or else a column that
+/// is only in its metadata. This reader takes none.
 pub fn has_more_than_columns(
     usual: &OnceLock<Header>,
     body: &Bytes,
@@ -82,12 +84,24 @@ pub fn has_more_than_columns(
         return false;
     }
     let first = Messages { body, position: 0 }.next().ok().flatten();
-    let fields = first.and_then(|it| it.0.header_as_schema()?.fields());
-    fields.into_iter().flatten().any(|it| {
-        it.children().is_some_and(|it| !it.is_empty())
-            || it.type_type() == ipc::Type::FixedSizeBinary
-            || is_passed_over(it.name().unwrap_or_default())
-    })
+    let schema = first.and_then(|it| it.0.header_as_schema());
+    let metadata = schema
+        .and_then(|it| it.custom_metadata())
+        .into_iter()
+        .flatten();
+    let mut frames = metadata.filter(|it| it.key() == Some(PANDAS_KEY));
+    if frames.any(|it| it.value().and_then(RangeIndex::parse).is_some()) {
+        return true;
+    }
+    schema
+        .and_then(|it| it.fields())
+        .into_iter()
+        .flatten()
+        .any(|it| {
+            it.children().is_some_and(|it| !it.is_empty())
+                || it.type_type() == ipc::Type::FixedSizeBinary
+                || is_passed_over(it.name().unwrap_or_default())
+        })
 }
 
 fn malformed(reason: impl Display) -> Rejection {
