@@ -54,6 +54,11 @@ pub enum Command {
         /// With --create-views, how much memory those may hold together, over the whole cluster.
         #[arg(long, value_name = "MIB", default_value_t = 4096)]
         max_view_memory_mib: u32,
+        // Gains the name of a removed user for one that may produce. Off because a newcomer that uses one of that
+        // user's producers' names would lose records. See journal/bug-removed-users-numbers.md.
+        /// This is the user of that name who was removed, and its producers go on from their sequence numbers.
+        #[arg(long)]
+        returning: bool,
     },
     /// Remove a user. Gateways that read this folder close its sessions.
     RemoveUser {
@@ -94,7 +99,7 @@ pub fn run(command: Command) -> Result<()> {
             let folder = Credentials::at(&dir);
             folder.create_authority()?;
             folder.issue_node(&folder, &hosts)?;
-            folder.add_user(FIRST_USER, Rights::all())?
+            folder.add_user(FIRST_USER, Rights::all(), false)?
         }
         Command::Node { dir, out, hosts } => {
             private::create_dir(&out)?;
@@ -107,6 +112,7 @@ pub fn run(command: Command) -> Result<()> {
             max_connections,
             max_views,
             max_view_memory_mib: max_memory_mib,
+            returning,
         } => {
             let rights = Rights {
                 read: roles.read,
@@ -119,7 +125,7 @@ pub fn run(command: Command) -> Result<()> {
                 administer: roles.administer,
                 max_connections,
             };
-            Credentials::at(&dir).add_user(&name, rights)?
+            Credentials::at(&dir).add_user(&name, rights, returning)?
         }
         Command::RemoveUser { dir, name } => return Credentials::at(&dir).remove_user(&name),
     };

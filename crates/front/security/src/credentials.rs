@@ -23,6 +23,8 @@ pub(crate) const CA_KEY: &str = "ca.key";
 pub(crate) const NODE_CERTIFICATE: &str = "node.pem";
 pub(crate) const NODE_KEY: &str = "node.key";
 pub(crate) const USERS: &str = "users.json";
+/// The names whose sequence numbers a new user must not inherit unasked, one to a line.
+pub(crate) const REMOVED_USERS: &str = "removed-users.txt";
 
 /// The path of a folder of credentials. Its files are read only when they are needed.
 #[derive(Clone, Debug)]

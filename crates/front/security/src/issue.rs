@@ -1,5 +1,6 @@
 //! Writes a folder of credentials. Each file is replaced whole, and only its owner can read it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::Write;
 use std::sync::Arc;
@@ -11,7 +12,9 @@ use rcgen::{
 };
 use time::{Duration, OffsetDateTime};
 
-use crate::credentials::{CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY, USERS};
+use crate::credentials::{
+    CA_CERTIFICATE, CA_KEY, NODE_CERTIFICATE, NODE_KEY, REMOVED_USERS, USERS,
+};
 use crate::secret::{Hashes, SECRET_BYTES};
 use crate::tls::NODE_NAME;
 use crate::users::{NODE_USER, UsersByName, read_table};
@@ -58,7 +61,10 @@ impl Credentials {
     }
 
     /// Adds or replaces a user. The new token is kept nowhere.
-    pub fn add_user(&self, name: &str, rights: Rights) -> Result<Token> {
+    ///
+    /// Sequence numbers belong to a name. So one that has been removed may produce again only if it `is_returning`,
+    /// or a newcomer's records would be discarded as repeats.
+    pub fn add_user(&self, name: &str, rights: Rights, is_returning: bool) -> Result<Token> {
         let plain = |c: char| c.is_ascii_alphanumeric() || c == '_' || c == '-';
         ensure!(
             (1..=MAX_NAME_BYTES).contains(&name.len()) && name.chars().all(plain),
@@ -67,7 +73,13 @@ impl Credentials {
         ensure!(name != NODE_USER, "the name \"{name}\" is reserved");
         let token = Token::new(name, &rand::random::<[u8; SECRET_BYTES]>());
         let hashes = Hashes::of(&token, rand::random());
-        self.edit_users(|table| {
+        self.edit_users(|table, removed| {
+            removed.retain(|it| !(is_returning && it == name));
+            ensure!(
+                !(removed.contains(name) && (rights.administer || !rights.produce.is_empty())),
+                "a user \"{name}\" has been removed, and its producers' sequence numbers go with that name, so new \
+                 records could be discarded as repeats: choose another name, or add --returning if this is that user"
+            );
             table.insert(
                 name.into(),
                 Arc::new(User {
@@ -75,26 +87,41 @@ impl Credentials {
                     rights,
                     hashes,
                 }),
-            )
+            );
+            Ok(())
         })?;
         Ok(token)
     }
 
     /// Removes a user, who must exist.
     pub fn remove_user(&self, name: &str) -> Result<()> {
-        let removed = self.edit_users(|table| table.remove(name))?;
-        ensure!(removed.is_some(), "there is no user \"{name}\"");
-        Ok(())
+        self.edit_users(|table, removed| {
+            ensure!(table.remove(name).is_some(), "there is no user \"{name}\"");
+            removed.insert(name.into());
+            Ok(())
+        })
     }
 
-    fn edit_users<T>(&self, edit: impl FnOnce(&mut UsersByName) -> T) -> Result<T> {
+    /// `edit` is given the users, and the names of those that have been removed.
+    fn edit_users(
+        &self,
+        edit: impl FnOnce(&mut UsersByName, &mut BTreeSet<String>) -> Result<()>,
+    ) -> Result<()> {
         // Otherwise, of two edits at once, one could bring back a user that the other removed.
         let lock = File::open(&self.0).with_context(|| format!("opening {}", self.0.display()))?;
         lock.lock()?;
         let mut table = read_table(&self.0.join(USERS))?;
-        let outcome = edit(&mut table);
-        self.write(USERS, serde_json::to_string_pretty(&table)? + "\n")?;
-        Ok(outcome)
+        let listed = match self.0.join(REMOVED_USERS).try_exists()? {
+            true => String::from_utf8(self.read(REMOVED_USERS)?)?,
+            false => String::new(),
+        };
+        let mut removed = listed.lines().map(String::from).collect();
+        edit(&mut table, &mut removed)?;
+        let list = String::from_iter(removed.into_iter().map(|name| name + "\n"));
+        if list != listed {
+            self.write(REMOVED_USERS, list)?;
+        }
+        self.write(USERS, serde_json::to_string_pretty(&table)? + "\n")
     }
 
     fn write(&self, name: &str, contents: impl AsRef<[u8]>) -> Result<()> {

@@ -1,0 +1,17 @@
+# A new user inherited a removed user's sequence numbers
+
+**Who found it.** The manual listed it as a limit, and a reviewer (a model) counted it as a loss.
+
+**How it showed.** It follows from how numbers are kept. A user is removed, and a newcomer is given its name. If that one uses one of the old producers' names and starts at 0, its records get 200 and are discarded as repeats.
+
+**The cause.** Numbers belong to a user's name, so that a new token keeps them, and nothing remembered that a name had been used.
+
+**The fix.** `remove-user` lists the name in `removed-users.txt`, and [`add-user`](../crates/front/security/src/issue.rs) refuses to let a listed name produce. `--returning` says that it is the same user.
+
+Giving the name fresh numbers was the other way. But operators also remove and add a user to shut out a leaked token. That user's retries, and a repeated `skewproof load`, would then count twice. Only the operator knows which case it is.
+
+**What is left.** Names that an earlier release removed, or that were taken out of `users.json` by hand, are not listed.
+
+**The test.** [`test_removed_users.py`](../tests/security/test_removed_users.py), which fails on 7deaab8c.
+
+**The cost.** A script that removes a producer and adds it again needs `--returning`.
