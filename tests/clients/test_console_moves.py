@@ -38,6 +38,28 @@ def test_it_stays_live_while_each_gateway_in_turn_is_paused(browser: Browser, tm
         assert faults == []
 
 
+def test_a_followed_query_leaves_a_paused_gateway_and_outlasts_a_resting_pointer(browser: Browser, tmp_path: Path) -> None:  # noqa: F811
+    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster, browser.new_context() as context:
+        cluster.sql(f"{SCHEMA}; INSERT INTO sales VALUES ('first')")
+        page = context.new_page()
+        page.goto(cluster.http_urls[0], timeout=PATIENCE * 1000)
+        # Its first run is never answered.
+        held = []
+        page.route(f"{cluster.http_urls[0]}/v1/sql", lambda route: held.append(route))
+        page.fill("#sql textarea", "SELECT shop FROM best")
+        page.get_by_role("button", name="Follow").click()
+        cluster.kill("gateway-0", signal.SIGSTOP)
+        try:
+            expect(page.locator("#result")).to_contain_text("first")
+            page.hover("#result")
+            expect(page.locator("#result")).to_contain_text("under the pointer")
+            cluster.sql("INSERT INTO sales VALUES ('second')", gateway=1)
+            page.evaluate("() => { const real = performance.now.bind(performance); performance.now = () => real() + 30e3 }")
+            expect(page.locator("#result")).to_contain_text("second")
+        finally:
+            cluster.kill("gateway-0", signal.SIGCONT)
+
+
 def test_only_the_pages_of_its_own_gateways_may_read_from_a_gateway(tmp_path: Path) -> None:
     with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster:
         for method, status in (("GET", 200), ("OPTIONS", 204)):

@@ -13,7 +13,12 @@ const LONGEST_SILENCE_MS = 64_000;
 
 /** What goes before a path to reach each gateway, with the one in use first. The others let in only the pages that they list. */
 let gateways = ["", ...(siblings.includes(location.origin) ? siblings.filter((it) => it !== location.origin).map((it) => `${it}/`) : [])];
-const prefer = (gateway) => (gateways = [gateway, ...gateways.filter((it) => it !== gateway)]);
+const moves = new EventTarget();
+
+function prefer(gateway) {
+  gateways = [gateway, ...gateways.filter((it) => it !== gateway)];
+  moves.dispatchEvent(new Event("move"));
+}
 
 export const pause = (ms) => new Promise((resolve) => setTimeout(resolve, ms));
 /** Seconds on a clock that never goes back. */
@@ -66,7 +71,23 @@ export async function askAny(path, signal) {
 
 export const quoted = (name) => `"${name.replaceAll('"', '""')}"`;
 export const literal = (value) => `'${String(value).replaceAll("'", "''")}'`;
-export const select = async (sql, signal) => (await request("v1/sql", { method: "POST", body: sql, signal })).json();
+
+/** The answer to a query. It may be costly, so another gateway is asked too only once the rest of the page has moved there. */
+export function select(sql, signal) {
+  const [answered, asked] = [new AbortController(), new Set()];
+  const options = { method: "POST", body: sql, signal: AbortSignal.any([answered.signal, signal ?? answered.signal]) };
+  return new Promise((resolve, reject) => {
+    const ask = () => {
+      const [gateway] = gateways;
+      if (asked.has(gateway)) return;
+      asked.add(gateway);
+      const fail = (error) => (gateway === gateways[0] ? reject(error) : asked.delete(gateway));
+      request("v1/sql", options, gateway).then((it) => it.json()).then(resolve, fail);
+    };
+    moves.addEventListener("move", ask, { signal: answered.signal });
+    ask();
+  }).finally(() => answered.abort());
+}
 
 /** Parses JSON but leaves numbers as text, because a BIGINT can have more digits than a double. */
 function parseExactly(json) {
@@ -128,7 +149,10 @@ export class Subscription {
         isHopeless ||= error instanceof RangeError;
       }
       feeds.delete(gateway);
+      const wasUsed = gateway === used;
       if (gateway === used) used = null;
+      // One that has hung up is left at once.
+      if (!ended.aborted && wasUsed && gateways.length > 1) [triedAt, next] = [-Infinity, gateways.indexOf(gateway) + 1];
     };
     for (; !signal.aborted && !isHopeless; await pause(50)) {
       const rested = (now() - triedAt) * 1000;

@@ -52,8 +52,14 @@ export function table(columns, rows) {
   return element("table", {}, heading, rows.map((row) => element("tr", {}, row.map(cell))));
 }
 
+/** A pointer that has rested for this long holds nothing still, so no forgotten one can freeze a page that says Live. */
+const HOLD_MS = 30_000;
+let pointerMovedAt = -Infinity;
+addEventListener("pointermove", () => (pointerMovedAt = performance.now()));
+
 /** A touch screen has no pointer, although what was touched last counts as hovered. */
-export const isPointedAt = (list) => matchMedia("(hover: hover)").matches && Boolean(list?.matches(":hover"));
+export const isPointedAt = (list) =>
+  performance.now() < pointerMovedAt + HOLD_MS && matchMedia("(hover: hover)").matches && Boolean(list?.matches(":hover"));
 
 const orders = new WeakMap();
 
