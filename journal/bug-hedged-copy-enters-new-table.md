@@ -12,7 +12,7 @@ That alone leaves a channel that is *opened* during the pause, since the Rust pr
 
 An id in each batch would be exact, but would protect no program that exists. Having the producer wait for the head of the answer could hang behind a proxy.
 
-**What is left.** A request, or a channel's opening, that is delayed on its way to the gateway's machine cannot be told from a new one. Nor can one that is delayed for under a second, or a request for a stream that was both created and rotated during the pause.
+**What is left.** A request, or a channel's opening, that is delayed on its way to the gateway's machine cannot be told from a new one. Nor can one that is delayed for under a second, or records for a stream that was created after the pause began or the channel was opened, and rotated before this gateway had read any.
 
 **The test.** [`test_hedged_copies.py`](../tests/ingest/test_hedged_copies.py), which fails on 7deaab8c.
 

@@ -1,6 +1,7 @@
 """Numbered records that waited in a gateway do not enter a relation that has taken their name meanwhile."""
 
 import signal
+import time
 from contextlib import closing
 from http.client import HTTPConnection
 from urllib.parse import urlsplit
@@ -40,8 +41,6 @@ def test_a_numbered_channel_ends_once_a_name_has_passed_on(cluster: Cluster) -> 
 @pytest.mark.parametrize("way", ["channel", "request"])
 def test_what_came_while_a_gateway_was_paused_stays_out_of_a_new_stream(cluster: Cluster, way: str) -> None:
     cluster.sql(f"CREATE STREAM {way} (n INT)", gateway=1)
-    up = "SELECT count(*) FROM skewproof.nodes WHERE role = 'gateway' AND state = 'up'"
-    cluster.await_rows(up, [(2,)])
     cluster.produce(way, "earlier", 0, BODY, gateway=1)
     cluster.kill("gateway-1", signal.SIGSTOP)
     with closing(connect(cluster)) as connection:
@@ -52,7 +51,8 @@ def test_what_came_while_a_gateway_was_paused_stays_out_of_a_new_stream(cluster:
             else:
                 connection.request("POST", f"/v1/streams/{way}/records?producer=p&sequence=0", BODY, {"Content-Type": NDJSON})
             cluster.produce(way, "p", 0, BODY)
-            cluster.await_rows(up, [(1,)])
+            # A gateway takes no notice of a pause of under a second.
+            time.sleep(1.5)
             cluster.sql(ROTATE.format(way))
         finally:
             cluster.kill("gateway-1", signal.SIGCONT)

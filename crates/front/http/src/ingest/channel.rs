@@ -23,12 +23,13 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
 use skewproof_gateway::{Carried, Posted, Submitted, Via};
-use skewproof_query::{Catalog, Stream};
+use skewproof_query::Stream;
 use skewproof_serve::Claim;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::{Head, Ingest, Parameters, check_producer, check_right, names};
+use super::names::ChannelsNames;
+use super::{Head, Ingest, Parameters, check_producer, check_right};
 use crate::body::{MAX_BODY_BYTES, Portions};
 use crate::{Reading, Rejection, guard};
 
@@ -81,8 +82,8 @@ struct Taken {
 struct Relations {
     /// The ids of those met so far.
     met: BTreeSet<u64>,
-    /// If its batches are numbered, the names at its opening.
-    names: Option<Arc<Catalog>>,
+    /// Present if its batches are numbered.
+    names: Option<ChannelsNames>,
     /// Set once one of those has passed on.
     ending: Option<Rejection>,
 }
@@ -234,7 +235,7 @@ impl Ingest {
     async fn submit_batches(
         &self,
         mut arrived: mpsc::UnboundedReceiver<Arrival>,
-        names: Option<Arc<Catalog>>,
+        names: Option<ChannelsNames>,
     ) {
         let mut group = Vec::new();
         let mut relations = Relations {
@@ -327,8 +328,10 @@ impl Ingest {
             true => Box::pin(self.resolve(head, Ok(&batch.body))).await?,
             false => (batch.stream, batch.records),
         };
-        if let Some(names) = &relations.names {
-            names::check(names, &stream).inspect_err(|it| relations.ending = Some(it.clone()))?;
+        if let Some(names) = &mut relations.names {
+            names
+                .check(&stream)
+                .inspect_err(|it| relations.ending = Some(it.clone()))?;
         }
         let affinity = || self.client.affinity(&stream, records.request.producer());
         let affinity =

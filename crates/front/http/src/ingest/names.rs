@@ -7,6 +7,7 @@
 //! Bytes wait unseen in the kernel while this process is paused. So it keeps noting that it runs, and dates whatever it
 //! reads just after a pause from before that. A channel's batches may wait anywhere, so they date from its opening.
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
@@ -46,25 +47,45 @@ impl Came {
 
     /// Fails if a request that has found `stream` after a marker may have been meant for another relation.
     pub fn check_request(&self, stream: &Stream) -> Result<(), Rejection> {
-        match is_long_ago(self.at) && self.names.stream(&stream.name).is_some() {
-            true => check(&self.names, stream),
-            false => Ok(()),
-        }
+        let known = self.names.stream(&stream.name);
+        (known.filter(|_| is_long_ago(self.at))).map_or(Ok(()), |it| check(it.id, stream))
     }
 
     /// The names to which a channel that has just been opened is held.
-    pub async fn channels_names(self, client: &Client) -> Arc<Catalog> {
+    pub async fn channels_names(self, client: &Client) -> ChannelsNames {
         // This gateway may have yet to hear of a definition that the producer has just made.
-        match client.fresh_catalog().await {
+        let at_opening = match client.fresh_catalog().await {
             Ok(fresh) if !is_long_ago(self.at) => fresh,
             _ => self.names,
+        };
+        ChannelsNames {
+            at_opening,
+            later: BTreeMap::new(),
         }
     }
 }
 
-/// Fails unless `stream` had its name in `names`.
-pub(super) fn check(names: &Catalog, stream: &Stream) -> Result<(), Rejection> {
-    if (names.stream(&stream.name)).is_some_and(|it| it.id == stream.id) {
+/// What each name means to a numbered channel.
+pub(super) struct ChannelsNames {
+    at_opening: Arc<Catalog>,
+    /// For the names that came later, the id at its first batch of each.
+    later: BTreeMap<String, u64>,
+}
+
+impl ChannelsNames {
+    /// Fails if the name of `stream` has meant another relation.
+    pub fn check(&mut self, stream: &Stream) -> Result<(), Rejection> {
+        let meant = match self.at_opening.stream(&stream.name) {
+            Some(known) => known.id,
+            None => *self.later.entry(stream.name.clone()).or_insert(stream.id),
+        };
+        check(meant, stream)
+    }
+}
+
+/// Fails unless `stream` is the relation that was `meant`.
+fn check(meant: u64, stream: &Stream) -> Result<(), Rejection> {
+    if stream.id == meant {
         return Ok(());
     }
     let why = format!(

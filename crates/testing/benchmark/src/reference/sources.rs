@@ -11,7 +11,7 @@ use arrow::datatypes::{Int64Type, SchemaRef};
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_feed::Feed;
 use skewproof_input::{
-    Claims, Discards, Guard, Producer, Records, RequestId, Seen, Stamp, Unfinished, Verdict,
+    Claims, Discards, Producer, Records, RequestId, Seen, Stamp, Unfinished, Verdict,
 };
 use skewproof_load::files;
 use skewproof_load::prefix::{Prefix, qualified};
