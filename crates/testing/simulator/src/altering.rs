@@ -87,13 +87,14 @@ async fn keep_reading(
     end: Instant,
 ) {
     let read = move |client: Client| async move {
+        let marker = client.marker().await.ok()?;
         let mut all =
-            Selection::all(View::of_records(client.catalog().stream(STREAMS[stream])?).into());
+            Selection::all(View::of_records(marker.catalog().stream(STREAMS[stream])?).into());
         all.outputs.truncate(3);
-        let fetched = client
+        let fetched = marker
             .records(skewproof_gateway::Read::Rows(&all))
             .await
-            .ok()?;
+            .ok()??;
         Some((fetched.version, fetched.rows))
     };
     while Instant::now() < end {
