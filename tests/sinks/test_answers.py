@@ -61,12 +61,13 @@ def test_a_huge_row_holds_back_no_other(tmp_path: Path, webhook: Webhook) -> Non
         eventually(lambda: webhook.rows() == [])
 
 
-def test_nothing_is_sent_before_the_time_that_the_receiver_asks_for(tmp_path: Path, webhook: Webhook) -> None:
+@pytest.mark.parametrize("status", [429, 413])
+def test_nothing_is_sent_before_the_time_that_the_receiver_asks_for(tmp_path: Path, webhook: Webhook, status: int) -> None:
     times: list[float] = []
 
     def answer(_: bytes) -> int:
         times.append(time.monotonic())
-        return 429 if len(times) == 1 else 200
+        return status if len(times) == 1 else 200
 
     webhook.answer, webhook.answer_headers = answer, {"Retry-After": "3"}
     with Cluster(tmp_path, workers=1) as cluster:

@@ -94,6 +94,16 @@ def test_no_two_changes_share_a_key_in_a_compacted_topic(brokers: Kafka, sender:
     assert len(read(topic, 10)[1]) == 10
 
 
+def test_a_repeat_has_a_key_of_its_own_in_a_compacted_topic(brokers: Kafka, sender: Cluster) -> None:
+    """Before a row is set aside, the last that was taken is sent again."""
+    topic = Topic(brokers, 1, {"cleanup.policy": "compact", "max.message.bytes": "20000"})
+    sender.sql(f"CREATE SINK pager FROM t {to(topic)}")
+    for key, length in (1, 1), (2, 100_000), (3, 1):
+        insert(sender, key, key, length)
+    received, keys = read(topic, 3)
+    assert len(keys) == len(received.arrivals) > len(received.changes())
+
+
 def test_sinks_that_wait_for_one_topic_do_not_stop_that_of_another(brokers: Kafka, sender: Cluster) -> None:
     healthy, stuck = Topic(brokers, 1), Topic(brokers, 1, {"min.insync.replicas": "3"})
     sender.sql(f"CREATE TABLE wide (k INT PRIMARY KEY); CREATE SINK pager FROM t {to(healthy)}")

@@ -173,6 +173,11 @@ impl Upstream {
         self.follows_time || ((step.has_input || step.stride.skipped > 0) && is_fed())
     }
 
+    /// Whether the rows may change with the clock alone.
+    pub fn follows_time(&self) -> bool {
+        self.follows_time
+    }
+
     /// Whether the rows may change in a stride so far.
     pub fn may_change_in(&self, stride: &Stride) -> bool {
         self.follows_time || self.streams.iter().any(|it| stride.feeds(*it))

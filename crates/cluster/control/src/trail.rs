@@ -43,6 +43,12 @@ pub struct Footstep {
     positions: Vec<Position>,
     eras: BTreeMap<ViewId, i64>,
     uptime_micros: i64,
+    /// Its running time, unless format 27 has stored it.
+    #[serde(default)]
+    clock_micros: Option<i64>,
+    /// Both times of the version before, which may have left the trail.
+    #[serde(default)]
+    times_before: Option<(i64, i64)>,
 }
 
 impl Footstep {
@@ -89,6 +95,15 @@ impl ControlState {
         self.trail.get(place.try_into().ok()?)
     }
 
+    /// The time and the running time of a version that is on the trail, or just before it.
+    pub fn times_at(&self, version: Version) -> Option<(i64, i64)> {
+        let Some(step) = self.footstep(version) else {
+            return self.footstep(version.checked_add(1)?)?.times_before;
+        };
+        let by_age = || self.clock_micros - (self.next_time_micros() - step.time_micros).max(0);
+        Some((step.time_micros, step.clock_micros.unwrap_or_else(by_age)))
+    }
+
     /// The checkpoint from which `view` is retraced, to begin at `version`.
     pub fn checkpoint_before(&self, view: ViewId, version: Version) -> Option<&Arc<Checkpoint>> {
         let is_before = |it: &&Arc<Checkpoint>| it.version <= version;
@@ -129,6 +144,7 @@ impl ControlState {
             (last.uptime_micros).saturating_add(step.clamp(0, LONGEST_STEP_MICROS))
         });
         let start = self.trail.front().map_or(cut.version, |it| it.version);
+        let times_before = self.trail.back().and_then(|it| self.times_at(it.version));
         self.trail.push_back(Arc::new(Footstep {
             version: cut.version,
             time_micros: cut.time_micros,
@@ -137,6 +153,8 @@ impl ControlState {
             positions: cut.positions.clone(),
             eras: cut.hold.eras.clone(),
             uptime_micros,
+            clock_micros: Some(self.clock_micros),
+            times_before,
         }));
         let reached = self.sinks.values().flat_map(|it| [it.saved, it.read]);
         let owed = (cut.owed_after).map(|it| it.saturating_sub(self.rules.max_skipped + 1));

@@ -1,6 +1,6 @@
 //! Alerts in the form of Alertmanager's `/api/v2/alerts`.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use serde_json::{Value, json};
@@ -16,35 +16,46 @@ pub fn ms_of(time: SystemTime) -> Option<i64> {
     since.as_millis().try_into().ok()
 }
 
-pub fn body(alerts: &[Alert]) -> String {
+/// It marks a sink's alerts without changing their labels, so that the next gateway can tell them from others.
+fn generator(id: &str) -> String {
+    format!("skewproof://sinks/{id}")
+}
+
+pub fn body(id: &str, alerts: &[Alert]) -> String {
     let object = |alert: &Alert| {
         json!({
             "labels": alert.labels,
             "annotations": alert.annotations,
             "startsAt": time(alert.starts_ms),
             "endsAt": time(alert.ends_ms),
+            "generatorURL": generator(id),
         })
     };
     Value::from_iter(alerts.iter().map(object)).to_string()
 }
 
-/// Where the firing alerts are listed. Only a plain name filters them, since versions differ in how others are escaped.
-pub fn listing(url: &str, alertname: Option<&str>) -> String {
-    let is_plain = |name: &&str| {
-        name.chars()
-            .all(|it| it.is_ascii_alphanumeric() || it == '_')
-    };
-    match alertname.filter(is_plain) {
-        Some(name) => format!("{url}?filter=alertname%3D%22{name}%22"),
-        None => url.into(),
+/// Where the firing alerts are listed. Only plain names filter them, since versions differ in how others are escaped.
+pub fn listing(url: &str, alertnames: &[&str]) -> String {
+    let mut letters = alertnames.iter().flat_map(|it| it.chars());
+    match !alertnames.is_empty() && letters.all(|it| it.is_ascii_alphanumeric() || it == '_') {
+        true => format!("{url}?filter=alertname%3D~%22{}%22", alertnames.join("%7C")),
+        false => url.into(),
     }
 }
 
-pub fn labels_in(listing: &[u8]) -> anyhow::Result<BTreeSet<Pairs>> {
+/// The labels of each, and its annotations if it is from the sink with this `id`.
+pub fn alerts_in(id: &str, listing: &[u8]) -> anyhow::Result<BTreeMap<Pairs, Option<Pairs>>> {
     #[derive(serde::Deserialize)]
     struct Listed {
         labels: Pairs,
+        annotations: Option<Pairs>,
+        #[serde(rename = "generatorURL")]
+        generator: Option<String>,
     }
-    let all: Vec<Listed> = serde_json::from_slice(listing)?;
-    Ok(all.into_iter().map(|it| it.labels).collect())
+    let (all, own): (Vec<Listed>, _) = (serde_json::from_slice(listing)?, Some(generator(id)));
+    let entry = |it: Listed| {
+        let annotations = it.annotations.unwrap_or_default();
+        (it.labels, (it.generator == own).then_some(annotations))
+    };
+    Ok(all.into_iter().map(entry).collect())
 }

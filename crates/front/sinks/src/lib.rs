@@ -5,7 +5,8 @@ mod alertmanager;
 mod kafka;
 mod webhook;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
+use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, anyhow};
@@ -73,9 +74,14 @@ impl Receivers for Outlets {
                 let kafka = self.kafka(topic)?;
                 let partition = sink.partition.context("the sink has no partition")?;
                 let may_be_compacted = kafka.may_be_compacted(&topic.name).await?;
+                // Compaction keeps a key's last message, and a consumer ignores a repeat that follows later changes.
+                let attempt = RandomState::new().hash_one(std::process::id());
                 let message = |it: &SinkChange| {
                     let key = match may_be_compacted {
-                        true => format!("{}/{id}/{}/{}", sink.name, it.time_ms, it.sequence),
+                        true => format!(
+                            "{}/{id}/{}/{}/{attempt:x}",
+                            sink.name, it.time_ms, it.sequence
+                        ),
                         false => sink.name.clone(),
                     };
                     (key, format!("{{{sender},{}}}", members(it)))
@@ -89,10 +95,11 @@ impl Receivers for Outlets {
     async fn page(
         &self,
         sink: &Sink,
+        id: &str,
         url: &str,
         alerts: &[Alert],
     ) -> Result<Option<i64>, Undelivered> {
-        let body = alertmanager::body(alerts);
+        let body = alertmanager::body(id, alerts);
         let date = self.webhooks.post(url, &sink.headers, body).await?;
         Ok(date.and_then(alertmanager::ms_of))
     }
@@ -100,11 +107,12 @@ impl Receivers for Outlets {
     async fn firing(
         &self,
         sink: &Sink,
+        id: &str,
         url: &str,
-        alertname: Option<&str>,
-    ) -> Result<BTreeSet<Pairs>> {
-        let url = alertmanager::listing(url, alertname);
-        alertmanager::labels_in(&self.webhooks.get(&url, &sink.headers).await?)
+        alertnames: &[&str],
+    ) -> Result<BTreeMap<Pairs, Option<Pairs>>> {
+        let url = alertmanager::listing(url, alertnames);
+        alertmanager::alerts_in(id, &self.webhooks.get(&url, &sink.headers).await?)
     }
 
     async fn partition(&self, sink: &Sink) -> Result<Option<i32>> {

@@ -71,11 +71,11 @@ impl Webhooks {
         let pause = answer.headers().get(RETRY_AFTER);
         let pause = pause.and_then(|it| requested_pause(it.to_str().ok()?, SystemTime::now()));
         Err(match (answer.status(), pause) {
+            (_, Some(pause)) => Undelivered::Busy(why, pause),
             (StatusCode::BAD_REQUEST | StatusCode::UNPROCESSABLE_ENTITY, _) => {
                 Undelivered::Invalid(why)
             }
             (StatusCode::PAYLOAD_TOO_LARGE, _) => Undelivered::TooLarge(why),
-            (_, Some(pause)) => Undelivered::Busy(why, pause),
             (StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS, None) => {
                 Undelivered::Failed(why)
             }
@@ -87,10 +87,8 @@ impl Webhooks {
 /// Reads a `Retry-After`, which is a number of seconds or a date.
 fn requested_pause(header: &str, now: SystemTime) -> Option<Duration> {
     let until_date = || {
-        httpdate::parse_http_date(header)
-            .ok()?
-            .duration_since(now)
-            .ok()
+        let date = httpdate::parse_http_date(header).ok()?;
+        Some(date.duration_since(now).unwrap_or_default())
     };
     header
         .parse()

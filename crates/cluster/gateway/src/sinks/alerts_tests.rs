@@ -1,95 +1,307 @@
+//! Alerts as a journal gives them, which is read again from its stored records after each addition.
+
+use super::super::feed::Step;
+use super::super::journal::Journal;
+use super::super::labels::cut;
+use super::super::records::Record;
+use super::super::rows::MAX_ROW_BYTES;
 use super::*;
 
-fn alerts(for_ms: i64, keep_firing_for_ms: i64) -> Alerts {
-    Alerts::new(Alerting {
+pub fn rule(for_ms: i64, keep_firing_for_ms: i64) -> Alerting {
+    Alerting {
         urls: Vec::new(),
         label_columns: vec!["host".into()],
         fixed_labels: Vec::new(),
         for_ms,
         keep_firing_for_ms,
-    })
+    }
 }
 
-fn at(ms: i64) -> Moment {
-    let version = ms.cast_unsigned();
-    Moment { version, ms }
+fn row(value: i64) -> String {
+    format!(r#"{{"host":"a","kind":"x","value":{value}}}"#)
 }
 
-fn row(value: i64) -> Arc<str> {
-    format!(r#"{{"host":"a","value":{value}}}"#).into()
+/// Its versions are a millisecond apart, unless it is told otherwise.
+#[derive(Default)]
+struct Stored {
+    journal: Journal,
+    bodies: Vec<String>,
+    now: Moment,
+    time_of_day_ms: i64,
 }
 
-/// Whether the alert fires in each millisecond, if its row is there in those of `present` that are `#`. The
-/// row's value always changes, and at `moved` another gateway goes on from a summary.
-fn firing(mut alerts: Alerts, present: &str, moved: i64) -> String {
-    let mut rows = Rows::default();
-    let step = |(ms, sign)| {
-        let old = rows.iter().next().map(|(row, _)| (row.clone(), -1));
-        for (row, copies) in old.into_iter().chain((sign == '#').then(|| (row(ms), 1))) {
-            rows.add(&row, copies);
-            alerts.add(&row, copies, at(ms));
+impl Stored {
+    fn new(rule: &Alerting) -> Self {
+        let mut stored = Self::default();
+        stored.set(rule);
+        stored
+    }
+
+    fn append(&mut self, records: Vec<Record>) {
+        (self.bodies).extend(records.iter().map(|it| serde_json::to_string(it).unwrap()));
+        self.read(None);
+    }
+
+    fn read(&mut self, presumed: Option<&Alerting>) {
+        self.journal = Journal::starting_at(0, u64::MAX, 0);
+        self.journal.presume(presumed);
+        for body in &self.bodies {
+            self.journal.push(serde_json::from_str(body).unwrap());
         }
-        if ms == moved {
-            let summary = serde_json::to_string(&Vec::from_iter(alerts.saved())).expect("JSON");
-            alerts = Alerts::new(alerts.rule.clone());
-            alerts.restore(
-                serde_json::from_str(&summary).expect("JSON"),
-                &rows,
-                false,
-                at(ms),
-            );
-        }
-        ['.', '#'][alerts.firing(at(ms)).count()]
-    };
-    (0..).zip(present.chars()).map(step).collect()
+    }
+
+    fn set(&mut self, rule: &Alerting) {
+        self.append(self.journal.records_for_rule(Some(rule), self.now, 0));
+    }
+
+    fn pass(&mut self, step_ms: i64) {
+        let (version, ms) = (self.now.version + 1, self.now.ms + step_ms);
+        self.now = Moment {
+            version,
+            ms,
+            step_ms,
+        };
+    }
+
+    fn save(&mut self, step: Step) {
+        let (steps, now) = (vec![(self.now.version, step.into())], Some(self.now));
+        let records = (self.journal).records_for(&steps, usize::MAX, self.time_of_day_ms, |_| now);
+        self.append(records.unwrap());
+    }
+
+    fn show(&mut self, step: fn(Rows) -> Step, texts: &[&str]) {
+        let mut rows = Rows::default();
+        texts.iter().for_each(|it| rows.add(&(*it).into(), 1));
+        self.save(step(rows));
+    }
+
+    fn alerts(&self, with_resolved: bool) -> Vec<Arc<str>> {
+        let alerts = self.journal.alerts.as_ref().unwrap();
+        (alerts.at(self.now, with_resolved).map(|it| it.0)).collect()
+    }
+
+    /// Whether the alert fires in each version, if its row is there in those of `present` that are `#`.
+    /// The row's value always changes.
+    fn play(&mut self, present: &str) -> String {
+        let step = |sign| {
+            self.pass(1);
+            let row = row(self.now.ms);
+            self.show(Step::Rows, &[&*row][..usize::from(sign == '#')]);
+            ['.', '#'][self.alerts(false).len()]
+        };
+        present.chars().map(step).collect()
+    }
 }
 
 #[test]
-fn an_alert_waits_and_lingers_alike_wherever_its_sink_moves() {
+fn an_alert_waits_and_lingers_alike_wherever_its_journal_is_summed_up() {
     let present = "##.#####.#....###..";
-    for moved in 0..20 {
-        assert_eq!(firing(alerts(0, 0), present, moved), present);
-        assert_eq!(firing(alerts(4, 0), present, moved), ".......#...........");
-        assert_eq!(firing(alerts(4, 2), present, moved), ".......#####.......");
+    for at in 0..present.len() {
+        for (rule, firing) in [
+            (rule(0, 0), present),
+            (rule(4, 0), ".......#..........."),
+            (rule(4, 2), ".......#####......."),
+        ] {
+            let mut stored = Stored::new(&rule);
+            let before = stored.play(&present[..at]);
+            stored.set(&rule);
+            assert_eq!(before + &stored.play(&present[at..]), firing);
+        }
     }
 }
 
 #[test]
 fn a_removal_counts_only_once_its_version_is_whole() {
-    let mut alerts = alerts(0, 0);
-    alerts.add(&row(1), 1, at(1));
-    alerts.add(&row(1), -1, at(5));
-    assert_eq!(alerts.firing(at(4)).count(), 1);
-    assert_eq!(alerts.firing(at(5)).count(), 0);
+    let mut stored = Stored::new(&rule(0, 0));
+    assert_eq!(stored.play("##."), "##.");
+    let alerts = stored.journal.alerts.as_ref().unwrap();
+    assert_eq!(alerts.at(alerts.last_whole(), false).count(), 1);
 }
 
 #[test]
 fn a_successor_resolves_what_has_fired_and_says_nothing_of_a_blip() {
-    for (gone, owed) in [(2, 0), (20, 1)] {
-        let mut alerts = alerts(10, 0);
-        for (copies, ms) in [(1, 0), (-1, gone), (1, 30)] {
-            alerts.add(&row(1), copies, at(ms));
-        }
-        assert_eq!(alerts.firing(at(31)).count(), 0);
-        assert_eq!(alerts.perhaps_told(at(31)).count(), owed);
+    for (present, owed) in [("##.#", 0), ("####.#", 1)] {
+        let mut stored = Stored::new(&rule(3, 0));
+        stored.play(present);
+        assert_eq!(
+            (stored.alerts(false).len(), stored.alerts(true).len()),
+            (0, owed)
+        );
     }
 }
 
 #[test]
 fn blips_leave_nothing_behind() {
-    let mut alerts = alerts(10, 1000);
-    for ms in (0..10_000).step_by(2) {
-        let row = format!(r#"{{"host":{ms}}}"#).into();
-        alerts.add(&row, 1, at(ms));
-        alerts.add(&row, -1, at(ms + 1));
+    let mut alerts = Alerts::new(&rule(10, 1000), Moment::default());
+    for ms in 1..10_000 {
+        let (version, step_ms) = (ms as u64, 1);
+        let row = format!(r#"{{"host":{}}}"#, (ms - 1) / 2).into();
+        alerts.add(
+            &row,
+            ms % 2 * 2 - 1,
+            Moment {
+                version,
+                ms,
+                step_ms,
+            },
+        );
     }
     assert!(alerts.saved().count() < 100);
 }
 
 #[test]
+fn the_time_of_day_counts_for_nothing() {
+    let mut stored = Stored::new(&rule(2, 2));
+    stored.time_of_day_ms = 86_400_000;
+    stored.play("#.");
+    stored.time_of_day_ms = 0;
+    assert_eq!(stored.play("###...."), "..###..");
+}
+
+#[test]
+fn a_row_lasts_only_up_to_the_last_version_that_had_it() {
+    let mut stored = Stored::new(&rule(30, 120));
+    stored.play("##");
+    stored.pass(35);
+    stored.show(Step::Rows, &[]);
+    assert_eq!(stored.play(".."), "..");
+}
+
+#[test]
+fn a_new_rule_does_not_judge_the_past() {
+    for (old, past, new, present, firing) in [
+        (rule(0, 1), "##...", rule(0, 100), "..#.", "..##"),
+        (rule(1, 0), "###", rule(100, 0), "##.#", "##.."),
+        (rule(100, 100), "###.", rule(1, 100), "..##", "...#"),
+        (rule(100, 0), "###", rule(4, 0), "##", ".#"),
+    ] {
+        let mut stored = Stored::new(&old);
+        stored.play(past);
+        stored.set(&new);
+        assert_eq!(stored.play(present), firing);
+    }
+}
+
+#[test]
+fn new_labels_keep_a_rows_timing_and_raise_nothing_for_one_that_has_gone() {
+    let labelled = |columns: &[&str], fixed: &[(String, String)]| Alerting {
+        label_columns: columns.iter().map(|it| (*it).into()).collect(),
+        fixed_labels: fixed.into(),
+        ..rule(2, 100)
+    };
+    let (both, fixed) = (
+        labelled(&["host", "kind"], &[]),
+        [("kind".into(), "x".into())],
+    );
+    for (past, new, firing) in [
+        ("###", rule(2, 100), 1),
+        ("###.", rule(2, 100), 0),
+        ("###.", labelled(&["host"], &fixed), 1),
+    ] {
+        let mut stored = Stored::new(&both);
+        stored.play(past);
+        stored.set(&new);
+        assert_eq!(stored.alerts(true), vec![r#"{"host":"a"}"#.into(); firing]);
+    }
+}
+
+#[test]
+fn a_hold_lets_nothing_fire_or_end_and_restarts_no_timer() {
+    for (past, present, firing) in [
+        ("####", "...####", "#######"),
+        ("####", ".......", "#####.."),
+        ("....", "#####..", "......."),
+        ("...#", "....###", ".....##"),
+    ] {
+        let mut stored = Stored::new(&rule(3, 0));
+        stored.play(past);
+        stored.append(vec![stored.journal.record_for_hold(stored.now, 10)]);
+        assert_eq!(stored.play(present), firing);
+    }
+}
+
+#[test]
+fn a_gap_is_announced_once_and_shows_nothing_about_a_row() {
+    for (past, after, firing) in [("#", "..", ".."), ("####", "##", "##"), ("#", "#", "#")] {
+        let mut stored = Stored::new(&rule(3, 0));
+        stored.play(past);
+        for _ in 0..5 {
+            stored.pass(1);
+            stored.save(Step::Gap);
+        }
+        assert!(stored.journal.is_in_gap);
+        assert_eq!(stored.play(after), firing);
+        assert_eq!((stored.journal.is_in_gap, stored.journal.gaps), (false, 1));
+    }
+}
+
+#[test]
+fn the_end_of_a_gap_is_recorded_even_if_nothing_has_changed() {
+    let mut stored = Stored::default();
+    stored.save(Step::Gap);
+    stored.pass(1);
+    stored.show(Step::Rows, &[]);
+    assert_eq!((stored.bodies.len(), stored.journal.version), (2, 1));
+    assert!(!stored.journal.is_in_gap);
+}
+
+#[test]
+fn a_doubt_holds_what_fires_and_starts_nothing() {
+    for is_failure in [true, false] {
+        let mut stored = Stored::new(&rule(3, 2));
+        stored.play("###");
+        stored.pass(1);
+        stored.show(Step::Rows, &[&row(0), r#"{"host":"young"}"#]);
+        stored.pass(1);
+        match is_failure {
+            true => stored.show(Step::GoodRows, &[]),
+            false => stored.show(Step::Rows, &[r#"{"machine":"a"}"#]),
+        }
+        stored.pass(50);
+        stored.set(&rule(3, 2));
+        assert_eq!(stored.alerts(false).len(), 1);
+        assert_eq!(stored.play("...."), "##..");
+    }
+}
+
+#[test]
+fn the_timings_of_format_27_go_on_by_their_age() {
+    let timing =
+        |since_ms, gone| format!(r#"{{"since_ms":{since_ms},"gone":{gone},"has_fired":false}}"#);
+    let alert =
+        |host, timing| format!(r#"["{{\"host\":\"{host}\"}}",{timing},"{{\"host\":\"{host}\"}}"]"#);
+    let alerts = [
+        alert("lingering", timing(900, r#"{"version":5,"ms":995}"#)),
+        alert("old", timing(900, "null")),
+        alert("tomorrow", timing(86_400_000, "null")),
+        alert("young", timing(995, "null")),
+    ];
+    let rows = ["old", "tomorrow", "young"].map(|it| format!(r#"["{{\"host\":\"{it}\"}}",1]"#));
+    let summary = format!(
+        r#"{{"cluster":0,"content":{{"Summary":{{"is_first":true,"is_last":true,"version":5,"next_sequence":9,
+        "time_ms":86400000,"gaps":0,"rows":[{}],"alerts":[{}],"is_failing":false}}}}}}"#,
+        rows.join(","),
+        alerts.join(",")
+    );
+    let (mut stored, rule) = (Stored::default(), rule(10, 8));
+    (stored.bodies, stored.now.version, stored.now.ms) = (vec![summary], 6, 100);
+    stored.read(Some(&rule));
+    stored.append(
+        stored
+            .journal
+            .records_for_rule(Some(&rule), stored.now, -900),
+    );
+    let counts = [0, 3, 2, 5].map(|ms| {
+        stored.pass(ms);
+        stored.alerts(false).len()
+    });
+    assert_eq!(counts, [2, 1, 2, 3]);
+}
+
+#[test]
 fn texts_stay_texts_and_numbers_keep_their_digits() {
     let row = r#"{"host":"a \"b\"\n","cpu %":1.50,"none":null,"more":{"a": 1}}"#;
-    let (labels, annotations) = divide(row, &alerts(0, 0).rule).expect("a host");
+    let (labels, annotations) = divide(row, &rule(0, 0)).expect("a host");
     assert_eq!(labels["host"], "a \"b\"\n");
     assert_eq!(
         Vec::from_iter(annotations.values()),
@@ -99,28 +311,17 @@ fn texts_stay_texts_and_numbers_keep_their_digits() {
 }
 
 #[test]
-fn a_doubt_holds_what_fires_and_starts_nothing() {
-    let (renamed, young) = (r#"{"machine":"a"}"#.into(), r#"{"host":"young"}"#.into());
-    for is_failure in [true, false] {
-        let mut alerts = alerts(5, 0);
-        let mut rows = Rows::default();
-        for (row, copies, ms) in [
-            (&row(1), 1, 0),
-            (&young, 1, 9),
-            (&row(1), -1, 10),
-            (&young, -1, 10),
-        ] {
-            alerts.add(row, copies, at(ms));
-        }
-        let doubt = |alerts: &mut Alerts, copies, ms| match is_failure {
-            true => alerts.note_failing(copies > 0, at(ms)),
-            false => alerts.add(&renamed, copies, at(ms)),
-        };
-        doubt(&mut alerts, 1, 10);
-        rows.add(&renamed, (!is_failure).into());
-        alerts.restore(alerts.saved().collect(), &rows, is_failure, at(50));
-        assert_eq!(alerts.firing(at(99)).count(), 1);
-        doubt(&mut alerts, -1, 100);
-        assert_eq!(alerts.firing(at(100)).count(), 0);
-    }
+fn columns_that_are_spelled_alike_stay_apart() {
+    let row = r#"{"host":"a","名前":"one","理由":"two","a b":3,"a_b":4}"#;
+    let (_, annotations) = divide(row, &rule(0, 0)).expect("a host");
+    let expected = r#"{"a_b":"4","a_b_2":"3","x__":"one","x___2":"two"}"#;
+    assert_eq!(&*key_of(&annotations), expected);
+}
+
+#[test]
+fn a_huge_row_keeps_its_labels() {
+    let huge = format!(r#"{{"host":7,"text":"{}"}}"#, "é".repeat(MAX_ROW_BYTES));
+    let (labels, annotations) = divide(&cut(&huge), &rule(0, 0)).expect("a host");
+    assert_eq!(labels, divide(&huge, &rule(0, 0)).expect("a host").0);
+    assert!(annotations["text"].ends_with("é…") && annotations["text"].len() < 100_000);
 }

@@ -61,6 +61,11 @@ impl Undelivered {
         format!("{why:#}")
     }
 
+    /// Whether the receiver has said that what it was sent is to blame.
+    pub(super) fn is_refusal(&self) -> bool {
+        matches!(self, Self::TooLarge(_) | Self::Invalid(_))
+    }
+
     /// If the changes may be to blame, how long they keep their place.
     fn patience(&self) -> Option<Duration> {
         match self {
@@ -177,8 +182,8 @@ impl<'a> Courier<'a> {
             if is_well {
                 self.streak = Some((streak.saturating_add(1), Instant::now()));
             }
-            // A late change has no place to keep.
-            if is_well || change.late.is_some() {
+            // A late change has no place to keep, but its gap has.
+            if is_well || (change.late.is_some() && change.row.is_some()) {
                 (self.suspects, self.max_bytes) = (0, BATCH_BYTES);
                 self.window_bytes = BYTES_AFTER_REFUSAL;
                 return Ok(Attempt::Refused(failure.why()));

@@ -8,7 +8,8 @@ use skewproof_query::{Column, Destination, Row};
 use tokio::time::sleep;
 
 use super::super::feed::Step;
-use super::super::journal::{Journal, Record};
+use super::super::journal::Journal;
+use super::super::records::Record;
 use super::super::rows::Rows;
 use super::*;
 
@@ -88,6 +89,7 @@ async fn deliver(
         headers: Vec::new(),
         partition: None,
         is_paused: false,
+        address: 0,
     };
     let step = |(version, change): (u64, &&str)| {
         let (mut rows, row) = (Rows::default(), change.trim_start_matches('-'));
@@ -99,7 +101,7 @@ async fn deliver(
     stored.append(
         stored
             .journal
-            .records_for(&steps, usize::MAX, |_| 0)
+            .records_for(&steps, usize::MAX, 0, |_| None)
             .unwrap(),
     );
     let receiver = Receiver {
@@ -262,7 +264,7 @@ fn only_rows_that_have_come_and_gone_are_ever_forgotten() {
         stored.append(
             stored
                 .journal
-                .records_for(&steps, usize::MAX, |_| 0)
+                .records_for(&steps, usize::MAX, 0, |_| None)
                 .unwrap(),
         );
         stored.append(stored.journal.record_for_refusal("no".into(), 0));

@@ -13,79 +13,20 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use skewproof_control::{ClusterId, Version};
+use skewproof_query::Alerting;
 
-use super::alerts::{self, Alerts, Moment, Saved};
+use super::alerts::{self, Alerts, Saved};
 use super::aside::{Aside, Refused};
 use super::feed::{Step, Steps};
+use super::records::{Content, Record, SinkChange, SummaryPart};
 use super::rows::{CHANGE_BYTES, Rows};
+use super::timing::Moment;
 
 /// A record, or a request to a receiver, takes no further change once it has this many bytes.
 pub const BATCH_BYTES: usize = 256 << 10;
 /// A summary is due after this many bytes of changes, or twice its own size if that is more.
 const SUMMARY_AFTER_BYTES: usize = 32 << 10;
-
-/// One item of what a sink sends. It is stored, so its fields must keep their names.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SinkChange {
-    /// One more than that of the change before.
-    pub sequence: u64,
-    /// When it was numbered, in milliseconds since 1970, or its version's time if the sink pages. It is never
-    /// less than that of the change before.
-    #[serde(default)]
-    pub time_ms: i64,
-    /// The version that it is part of. For a gap, the first that is left out.
-    pub version: Version,
-    /// How many copies of the row are added, or removed if it is negative.
-    pub diff: i64,
-    /// `None` tells of a gap.
-    pub row: Option<Arc<str>>,
-    /// For a gap that leaves out only some rows, what is wrong with them.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub error: Option<Arc<str>>,
-    /// If the change was set aside, the number that it first had.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub late: Option<u64>,
-}
-
-/// Stored as JSON.
-#[derive(Serialize, Deserialize)]
-pub struct Record {
-    cluster: ClusterId,
-    content: Content,
-}
-
-#[derive(Serialize, Deserialize)]
-enum Content {
-    Changes(Vec<SinkChange>),
-    /// A part of a summary, which counts once its last part has followed the others.
-    Summary {
-        is_first: bool,
-        is_last: bool,
-        version: Version,
-        next_sequence: u64,
-        #[serde(default)]
-        time_ms: i64,
-        gaps: u64,
-        rows: Vec<(Arc<str>, i64)>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        aside: Vec<Refused>,
-        #[serde(default, skip_serializing_if = "Vec::is_empty")]
-        alerts: Vec<Saved>,
-        #[serde(default)]
-        is_failing: bool,
-    },
-    /// From this version on some of the view's rows fail, or else none does. Only a sink that pages records it.
-    Failing(bool, Moment),
-    /// A gap takes the place of an undelivered change.
-    SetAside {
-        sequence: u64,
-        error: Arc<str>,
-        /// `None` if another cluster has numbered it, since this one sends all the rows anyway.
-        kept: Option<Refused>,
-    },
-}
 
 #[derive(Default)]
 pub struct Journal {
@@ -98,6 +39,12 @@ pub struct Journal {
     pub aside: Aside,
     /// Present if the sink pages.
     pub alerts: Option<Alerts>,
+    /// What the alerts go by until the journal has a rule, which format 27 did not store.
+    presumed_rule: Option<Alerting>,
+    /// Whether versions are being left out, and the receiver will have been told so.
+    pub is_in_gap: bool,
+    /// The number of the address to which changes were last sent.
+    pub address: u64,
     pub next_sequence: u64,
     time_ms: i64,
     /// How many gaps it has ever had.
@@ -107,7 +54,7 @@ pub struct Journal {
     /// The unconfirmed changes, each with its record's number and cluster.
     backlog: VecDeque<(u64, ClusterId, SinkChange)>,
     backlog_bytes: usize,
-    /// The last change with a row that the receiver is known to have confirmed.
+    /// The last change with a row that the receiver at that address is known to have confirmed.
     last_taken: Option<(ClusterId, SinkChange)>,
     /// The first record of the last whole summary.
     summary: u64,
@@ -130,19 +77,15 @@ pub struct Delivery {
     pub taken: Option<SinkChange>,
 }
 
-impl SinkChange {
-    pub(super) fn first_sequence(&self) -> u64 {
-        self.late.unwrap_or(self.sequence)
-    }
-
-    pub(super) fn bytes(&self) -> usize {
-        let text = self.row.as_ref().or(self.error.as_ref());
-        CHANGE_BYTES + text.map_or(0, |it| it.len())
-    }
+fn in_batches(changes: Vec<SinkChange>) -> impl Iterator<Item = Content> {
+    batches(changes, SinkChange::bytes).map(Content::Changes)
 }
 
-/// Divides `items` into batches. There is always at least one.
-fn batches<T>(items: impl IntoIterator<Item = T>, bytes_of: impl Fn(&T) -> usize) -> Vec<Vec<T>> {
+/// Divides `items` into batches, of which none is empty.
+fn batches<T>(
+    items: impl IntoIterator<Item = T>,
+    bytes_of: impl Fn(&T) -> usize,
+) -> impl Iterator<Item = Vec<T>> {
     let (mut all, mut open, mut bytes) = (Vec::new(), Vec::new(), 0);
     for item in items {
         if bytes >= BATCH_BYTES {
@@ -152,8 +95,7 @@ fn batches<T>(items: impl IntoIterator<Item = T>, bytes_of: impl Fn(&T) -> usize
         bytes += bytes_of(&item);
         open.push(item);
     }
-    all.push(open);
-    all
+    all.into_iter().chain((!open.is_empty()).then_some(open))
 }
 
 impl Journal {
@@ -167,107 +109,150 @@ impl Journal {
         }
     }
 
+    /// Has the records that follow go by `rule`, until one of them has its own.
+    pub fn presume(&mut self, rule: Option<&Alerting>) {
+        self.presumed_rule = rule.cloned();
+    }
+
     /// Adds the next record, which is in the outbox.
-    pub fn push(&mut self, Record { cluster, content }: Record) {
+    pub fn push(
+        &mut self,
+        Record {
+            cluster,
+            content,
+            moments,
+        }: Record,
+    ) {
         let number = self.numbers.end;
         self.numbers.end += 1;
+        self.bytes_since_summary += CHANGE_BYTES;
+        if self.alerts.is_none() && !matches!(content, Content::Summary(_)) {
+            self.presume_alerts(Vec::new());
+        }
+        let moment = |version, ms| match moments.binary_search_by_key(&version, |it| it.version) {
+            Ok(at) => moments[at],
+            Err(_) => Moment {
+                version,
+                ms,
+                step_ms: 0,
+            },
+        };
         match content {
             Content::Changes(changes) => {
-                (changes.into_iter()).for_each(|it| self.push_change(number, cluster, it));
+                for change in changes {
+                    let now = moment(change.version, change.time_ms);
+                    self.push_change(number, cluster, change, now);
+                }
             }
-            Content::Failing(is_failing, now) => {
-                (self.is_failing, self.version, self.time_ms) = (is_failing, now.version, now.ms);
-                self.bytes_since_summary += CHANGE_BYTES;
-                (self.alerts.iter_mut()).for_each(|it| it.note_failing(is_failing, now));
+            Content::Failing(is_failing, Moment { version, ms, .. }) => {
+                (self.is_failing, self.version, self.time_ms) = (is_failing, version, ms);
+                (self.alerts.iter_mut())
+                    .for_each(|it| it.note_failing(is_failing, moment(version, ms)));
+            }
+            Content::GapEnded(version) => {
+                self.version = self.version.max(version);
+                self.end_gap(moment(version, self.time_ms));
+            }
+            Content::Sending { sequence, address } => {
+                if std::mem::replace(&mut self.address, address) != address {
+                    self.last_taken.take_if(|(_, it)| it.sequence < sequence);
+                }
+            }
+            Content::Hold(whole, until_ms) => {
+                (self.alerts.iter_mut()).for_each(|it| it.hold(whole, until_ms));
             }
             Content::SetAside {
                 sequence,
                 error,
                 kept,
-            } => {
-                let found = (self.backlog).binary_search_by_key(&sequence, |(.., it)| it.sequence);
-                if let Ok(at) = found {
-                    let change = &mut self.backlog[at].2;
-                    self.backlog_bytes -= change.bytes();
-                    (change.diff, change.row, change.error) = (0, None, Some(error));
-                    self.backlog_bytes += change.bytes();
-                }
-                self.last_taken.take_if(|(_, it)| it.sequence == sequence);
-                self.gaps += 1;
-                if let Some(refused) = kept {
-                    self.bytes_since_summary += refused.bytes();
-                    self.aside.insert(refused, self.delivered);
-                }
-            }
-            Content::Summary {
-                is_first,
-                is_last,
-                version,
-                next_sequence,
-                time_ms,
-                gaps,
-                rows,
-                aside,
-                alerts,
-                is_failing,
-            } => {
-                if is_first {
-                    self.partial_alerts.clear();
-                    self.partial = (number, Rows::default(), Aside::default());
-                }
-                (rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
-                (aside.into_iter()).for_each(|it| self.partial.2.insert(it, self.delivered));
-                self.partial_alerts.extend(alerts);
-                if is_last {
-                    (self.summary, self.rows, self.aside) = std::mem::take(&mut self.partial);
-                    (self.version, self.next_sequence, self.gaps) = (version, next_sequence, gaps);
-                    (self.time_ms, self.bytes_since_summary) = (time_ms, 0);
-                    self.is_failing = is_failing;
-                    self.restore_alerts();
-                }
-            }
+            } => self.set_aside(sequence, error, kept),
+            Content::Summary(part) => self.push_summary(number, *part),
         }
         if cluster != self.cluster {
-            (self.rows, self.aside) = Default::default();
-            self.restore_alerts();
+            (self.rows, self.aside, self.alerts, self.is_in_gap) = Default::default();
         }
     }
 
-    fn push_change(&mut self, number: u64, cluster: ClusterId, change: SinkChange) {
+    fn set_aside(&mut self, sequence: u64, error: Arc<str>, kept: Option<Refused>) {
+        let found = (self.backlog).binary_search_by_key(&sequence, |(.., it)| it.sequence);
+        if let Ok(at) = found {
+            let change = &mut self.backlog[at].2;
+            self.backlog_bytes -= change.bytes();
+            (change.diff, change.row, change.error) = (0, None, Some(error));
+            self.backlog_bytes += change.bytes();
+        }
+        self.last_taken.take_if(|(_, it)| it.sequence == sequence);
+        self.gaps += 1;
+        if let Some(refused) = kept {
+            self.bytes_since_summary += refused.bytes();
+            self.aside.insert(refused, self.delivered);
+        }
+    }
+
+    fn push_summary(&mut self, number: u64, part: SummaryPart) {
+        if part.is_first {
+            self.partial_alerts.clear();
+            self.partial = (number, Rows::default(), Aside::default());
+        }
+        (part.rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
+        (part.aside.into_iter()).for_each(|it| self.partial.2.insert(it, self.delivered));
+        self.partial_alerts.extend(part.alerts);
+        if !part.is_last {
+            return;
+        }
+        (self.summary, self.rows, self.aside) = std::mem::take(&mut self.partial);
+        (self.version, self.next_sequence) = (part.version, part.next_sequence);
+        (self.time_ms, self.gaps, self.address) = (part.time_ms, part.gaps, part.address);
+        (self.is_failing, self.is_in_gap) = (part.is_failing, part.is_in_gap);
+        self.bytes_since_summary = 0;
+        let saved = std::mem::take(&mut self.partial_alerts);
+        let Some(paging) = part.paging else {
+            return self.presume_alerts(saved);
+        };
+        self.alerts = Some(Alerts::restored(paging, saved, &self.rows, self.is_failing));
+        self.presumed_rule = None;
+    }
+
+    fn presume_alerts(&mut self, saved: Vec<Saved>) {
+        let (version, ms, step_ms) = (self.version, self.time_ms, 0);
+        let last = Moment {
+            version,
+            ms,
+            step_ms,
+        };
+        self.alerts = (self.presumed_rule.as_ref())
+            .map(|rule| Alerts::presumed(rule, last, saved, &self.rows, self.is_failing));
+    }
+
+    fn end_gap(&mut self, now: Moment) {
+        if std::mem::take(&mut self.is_in_gap) {
+            (self.alerts.iter_mut()).for_each(|it| it.end_gap(now));
+        }
+    }
+
+    fn push_change(&mut self, number: u64, cluster: ClusterId, change: SinkChange, now: Moment) {
         match &change.row {
             Some(_) if change.late.is_some() => self.aside.note_queued(&change),
-            Some(row) => self.rows.add(row, change.diff),
+            Some(row) => {
+                // Format 27 has no record for the end of a gap.
+                self.end_gap(now);
+                self.rows.add(row, change.diff);
+                (self.alerts.iter_mut()).for_each(|it| it.add(row, change.diff, now));
+            }
             None => self.gaps += 1,
+        }
+        if change.leaves_out_versions() {
+            self.is_in_gap = true;
+            (self.alerts.iter_mut()).for_each(|it| it.begin_gap(now));
         }
         (self.version, self.next_sequence) = (change.version, change.sequence + 1);
         self.time_ms = change.time_ms;
-        let (now, row) = (self.moment(), change.row.as_ref());
-        if let Some((alerts, row)) = self.alerts.as_mut().zip(row)
-            && change.late.is_none()
-        {
-            alerts.add(row, change.diff, now);
-        }
         self.bytes_since_summary += change.bytes();
         if change.sequence >= self.delivered {
             self.backlog_bytes += change.bytes();
             self.backlog.push_back((number, cluster, change));
         } else {
             self.note_taken(cluster, change);
-        }
-    }
-
-    /// The version and the time of its last change.
-    pub fn moment(&self) -> Moment {
-        Moment {
-            version: self.version,
-            ms: self.time_ms,
-        }
-    }
-
-    fn restore_alerts(&mut self) {
-        let (saved, now) = (std::mem::take(&mut self.partial_alerts), self.moment());
-        if let Some(alerts) = &mut self.alerts {
-            alerts.restore(saved, &self.rows, self.is_failing, now);
         }
     }
 
@@ -294,25 +279,28 @@ impl Journal {
         self.backlog_bytes < max_backlog / 2
     }
 
-    /// The records that save `steps`, after a summary if one is due. It is `None` if the view would grow past `max_bytes`.
+    /// The records that save `steps`, after a summary if one is due. It is `None` if the view would grow past
+    /// `max_bytes`. `moment_of` gives a version's running time, if that is known.
     pub fn records_for(
         &self,
         steps: &Steps,
         max_bytes: usize,
-        time_of: impl Fn(Version) -> i64,
+        now_ms: i64,
+        moment_of: impl Fn(Version) -> Option<Moment>,
     ) -> Option<Vec<Record>> {
-        let mut time_ms = self.time_ms;
+        let time_ms = self.time_ms.max(now_ms);
         let (mut changes, mut view_bytes) = (Vec::new(), self.rows.bytes());
+        let (mut is_in_gap, mut gap_end) = (self.is_in_gap, None);
         for (version, step) in steps {
             let mut rows: Vec<_> = match &**step {
-                Step::Rows(all) | Step::GoodRows(all) => all
-                    .since(&self.rows)
-                    .map(|(row, n)| (Some(row), n))
-                    .collect(),
+                Step::Rows(all) | Step::GoodRows(all) => {
+                    gap_end = std::mem::take(&mut is_in_gap).then_some(Content::GapEnded(*version));
+                    (all.since(&self.rows).map(|(row, n)| (Some(row), n))).collect()
+                }
                 Step::Changes(some) => some.iter().map(|(row, n)| (Some(row), n)).collect(),
+                Step::Gap if std::mem::replace(&mut is_in_gap, true) => Vec::new(),
                 Step::Gap | Step::Failure(_) | Step::Omission(_) => vec![(None, 0)],
             };
-            time_ms = time_ms.max(time_of(*version));
             rows.sort_by_key(|(_, diff)| *diff > 0);
             for (row, diff) in rows {
                 let change = SinkChange {
@@ -332,23 +320,80 @@ impl Journal {
         if view_bytes > max_bytes.max(self.rows.bytes()) {
             return None;
         }
-        let mut records = self.records_of(changes);
-        records.extend(self.record_of_failing(steps, time_ms));
+        let contents = gap_end.into_iter().chain(in_batches(changes));
+        let mut records = self.records_of(contents.chain(self.change_of_failing(steps, time_ms)));
+        let moments = self.moments(steps, moment_of);
+        (records.iter_mut()).for_each(|it| it.moments.clone_from(&moments));
         Some(records)
+    }
+
+    /// Those of the versions of `steps`, if the sink pages. An unknown one gets the time of the one before.
+    fn moments(&self, steps: &Steps, of: impl Fn(Version) -> Option<Moment>) -> Vec<Moment> {
+        let Some(mut last) = self.alerts.as_ref().map(Alerts::last_whole) else {
+            return Vec::new();
+        };
+        let next = |(version, _): &(Version, _)| {
+            last = of(*version).unwrap_or(Moment {
+                version: *version,
+                step_ms: 0,
+                ..last
+            });
+            last
+        };
+        steps.iter().map(next).collect()
     }
 
     /// Says so if rows begin or cease to fail within `steps`. It follows their changes, of which those that
     /// a failure causes come only with the next steps.
-    fn record_of_failing(&self, steps: &Steps, ms: i64) -> Option<Record> {
+    fn change_of_failing(&self, steps: &Steps, ms: i64) -> Option<Content> {
         let is_failing = steps.iter().rev().find_map(|(_, step)| match **step {
             Step::Failure(_) | Step::GoodRows(_) => Some(true),
             Step::Rows(_) => Some(false),
             _ => None,
         });
         let is_failing = is_failing.filter(|it| self.alerts.is_some() && *it != self.is_failing)?;
-        let (cluster, version) = (self.cluster, steps.last()?.0);
-        let content = Content::Failing(is_failing, Moment { version, ms });
-        Some(Record { cluster, content })
+        let (version, step_ms) = (steps.last()?.0, 0);
+        Some(Content::Failing(
+            is_failing,
+            Moment {
+                version,
+                ms,
+                step_ms,
+            },
+        ))
+    }
+
+    /// A summary after which the alerts go by `rule`, or there are none. It takes effect after the version `whole`.
+    /// Running times are `shift_ms` later than times of day.
+    pub fn records_for_rule(
+        &self,
+        rule: Option<&Alerting>,
+        whole: Moment,
+        shift_ms: i64,
+    ) -> Vec<Record> {
+        let alerts = rule.map(|rule| {
+            let mut alerts = self.alerts.clone().unwrap_or_else(|| {
+                let mut new = Alerts::new(rule, whole);
+                if self.is_in_gap {
+                    new.begin_gap(whole);
+                }
+                new
+            });
+            alerts.convert(shift_ms, whole);
+            alerts.under(rule, whole, &self.rows)
+        });
+        let parts = self.summary(alerts.as_ref()).into_iter();
+        parts.map(|it| self.record(it)).collect()
+    }
+
+    pub fn record_for_hold(&self, whole: Moment, until_ms: i64) -> Record {
+        self.record(Content::Hold(whole, until_ms))
+    }
+
+    /// The records that say that the backlog is about to be sent to the address with this number.
+    pub fn records_for_sending(&self, address: u64) -> Vec<Record> {
+        let sequence = self.next_sequence - self.backlog();
+        vec![self.record(Content::Sending { sequence, address })]
     }
 
     /// The records that put those changes in the backlog again that were set aside and are due.
@@ -362,10 +407,8 @@ impl Journal {
             error: None,
             late: Some(refused.first),
         };
-        match Vec::from_iter((self.next_sequence..).zip(self.aside.due(now_ms)).map(late)) {
-            none if none.is_empty() => Vec::new(),
-            changes => self.records_of(changes),
-        }
+        let changes = (self.next_sequence..).zip(self.aside.due(now_ms)).map(late);
+        self.records_of(in_batches(changes.collect()))
     }
 
     /// The record that sets the first undelivered change aside.
@@ -376,49 +419,53 @@ impl Journal {
             kept: (self.aside.entry(change, &error, now_ms)).filter(|_| *cluster == self.cluster),
             error,
         };
-        let cluster = self.cluster;
-        Some(Record { cluster, content })
+        Some(self.record(content))
     }
 
-    fn records_of(&self, changes: Vec<SinkChange>) -> Vec<Record> {
-        let changes = batches(changes, SinkChange::bytes).into_iter();
-        let changes = changes.filter(|it| !it.is_empty()).map(Content::Changes);
-        let (contents, cluster) = (self.due_summary().into_iter().chain(changes), self.cluster);
-        Vec::from_iter(contents.map(|content| Record { cluster, content }))
-    }
-
-    fn due_summary(&self) -> Vec<Content> {
-        if self.bytes_since_summary <= SUMMARY_AFTER_BYTES.max(2 * self.summary_bytes()) {
-            return Vec::new();
+    fn record(&self, content: Content) -> Record {
+        Record {
+            cluster: self.cluster,
+            content,
+            moments: Vec::new(),
         }
-        let rows = self.rows.iter().map(|(row, copies)| (row.clone(), copies));
-        let rows = batches(rows, |(row, _)| row.len() + CHANGE_BYTES).into_iter();
-        let aside = batches(self.aside.iter().cloned(), Refused::bytes).into_iter();
-        let aside = aside
-            .filter(|it| !it.is_empty())
-            .map(|it| (vec![], it, vec![]));
-        let alerts = batches(self.alerts.iter().flat_map(Alerts::saved), alerts::bytes_of);
-        let alerts =
-            (alerts.into_iter().filter(|it| !it.is_empty())).map(|it| (vec![], vec![], it));
-        let parts = Vec::from_iter(
-            rows.map(|it| (it, vec![], vec![]))
-                .chain(aside)
-                .chain(alerts),
-        );
-        let count = parts.len();
-        let part = |(at, (rows, aside, alerts))| Content::Summary {
-            is_first: at == 0,
-            is_last: at + 1 == count,
+    }
+
+    /// The records of `contents`, after a summary if there are any and one is due.
+    fn records_of(&self, contents: impl Iterator<Item = Content>) -> Vec<Record> {
+        let mut contents = Vec::from_iter(contents);
+        let is_due = self.bytes_since_summary > SUMMARY_AFTER_BYTES.max(2 * self.summary_bytes());
+        if is_due && !contents.is_empty() {
+            contents.splice(..0, self.summary(self.alerts.as_ref()));
+        }
+        contents.into_iter().map(|it| self.record(it)).collect()
+    }
+
+    fn summary(&self, alerts: Option<&Alerts>) -> Vec<Content> {
+        let empty = || SummaryPart {
             version: self.version,
             next_sequence: self.next_sequence,
             time_ms: self.time_ms,
             gaps: self.gaps,
-            rows,
-            aside,
-            alerts,
             is_failing: self.is_failing,
+            is_in_gap: self.is_in_gap,
+            address: self.address,
+            paging: alerts.and_then(Alerts::paging).cloned(),
+            ..SummaryPart::default()
         };
-        parts.into_iter().enumerate().map(part).collect()
+        let rows = self.rows.iter().map(|(row, copies)| (row.clone(), copies));
+        let rows = batches(rows, |(row, _)| row.len() + CHANGE_BYTES);
+        let aside = batches(self.aside.iter().cloned(), Refused::bytes);
+        let saved = batches(alerts.into_iter().flat_map(Alerts::saved), alerts::bytes_of);
+        let mut parts = Vec::from_iter(rows.map(|rows| SummaryPart { rows, ..empty() }));
+        parts.extend(aside.map(|aside| SummaryPart { aside, ..empty() }));
+        parts.extend(saved.map(|alerts| SummaryPart { alerts, ..empty() }));
+        parts.extend(parts.is_empty().then(empty));
+        let last = parts.len() - 1;
+        let content = |(at, mut part): (usize, SummaryPart)| {
+            (part.is_first, part.is_last) = (at == 0, at == last);
+            Content::Summary(part.into())
+        };
+        parts.into_iter().enumerate().map(content).collect()
     }
 
     /// The next changes to deliver, if there are any. The last may take them past `max_bytes`. If the first

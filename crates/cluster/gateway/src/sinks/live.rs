@@ -157,8 +157,9 @@ impl Follower {
             return self.skip_to(readable);
         }
         lock(&self.door.state).0 = version;
-        if version >= self.read + MAX_PASSED || !self.rounds.pass(state, version) {
-            self.ask(state, version).await;
+        match version < self.read + MAX_PASSED && self.rounds.can_pass(state, version) {
+            true => self.rounds.pass(version),
+            false => self.ask(state, version).await,
         }
         true
     }

@@ -9,8 +9,10 @@
 //! | `runner` | numbers them, saves them in the sink's `journal`, and delivers only what that has |
 //! | `courier` | decides what to send after each of the receiver's answers |
 //! | `aside` | keeps the changes that the receiver has refused, to offer them again |
-//! | `alerts` | works out from the journal which alerts are firing, if the sink pages |
-//! | `pager` | keeps Alertmanager told of those, in place of the `courier` |
+//! | `records` | what the journal stores |
+//! | `alerts` | works out from the journal which alerts are firing, if the sink pages, by their `timing` and `labels` |
+//! | `pager` | keeps Alertmanager told of those, in place of the `courier`, and remembers what it has `told` it |
+//! | `touch` | knows whether this gateway may have been relieved of its sinks |
 //! | `budget` | shares out the gateway's memory |
 //! | `outbox` | the table that holds the journals |
 //!
@@ -30,13 +32,18 @@ mod budget;
 mod courier;
 mod feed;
 mod journal;
+mod labels;
 mod live;
 pub(crate) mod outbox;
 mod pager;
+mod records;
 mod retrace;
 mod round;
 mod rows;
 mod runner;
+mod timing;
+mod told;
+mod touch;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -46,18 +53,19 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{AbortHandle, BoxFuture, FutureExt, abortable};
 use futures::stream::FuturesUnordered;
-use skewproof_control::{Command, ControlState, Definition, SinksReached, Version};
+use skewproof_control::{ClusterId, Command, ControlState, Definition, SinksReached, Version};
 use skewproof_net::lock;
 use skewproof_query::{Column, Row, Sink};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-pub use self::alerts::Pairs;
 pub use self::courier::Undelivered;
-pub use self::journal::SinkChange;
+pub use self::labels::Pairs;
 pub use self::outbox::SinkProgress;
-pub use self::pager::Alert;
+pub use self::records::SinkChange;
 use self::runner::Runner;
+pub use self::told::Alert;
+use self::told::Listing;
 use crate::{Client, Submission};
 
 const REVIEW_INTERVAL: Duration = Duration::from_millis(500);
@@ -77,19 +85,26 @@ pub trait Receivers: Send + Sync + 'static {
     /// there may be none. However it ends, the receiver must get no change without those before it.
     async fn send(&self, sink: &Sink, id: &str, changes: &[SinkChange]) -> Result<(), Undelivered>;
 
-    /// Returns once the Alertmanager at `url` has taken some of a sink's alerts, with the time by its clock
-    /// in milliseconds since 1970, if it said.
-    async fn page(&self, _: &Sink, _url: &str, _: &[Alert]) -> Result<Option<i64>, Undelivered> {
+    /// Returns once the Alertmanager at `url` has taken some of a sink's alerts, of which there may be none.
+    /// It gives a time that Alertmanager's clock has passed, in milliseconds since 1970, if it said.
+    async fn page(
+        &self,
+        _: &Sink,
+        _id: &str,
+        _url: &str,
+        _: &[Alert],
+    ) -> Result<Option<i64>, Undelivered> {
         Err(anyhow::anyhow!("this gateway cannot page").into())
     }
 
-    /// The labels of the alerts that are firing there. It may leave out those that lack a given `alertname`.
+    /// The alerts that are firing there. If some `alertnames` are given, it may leave out those with others.
     async fn firing(
         &self,
         _: &Sink,
+        _id: &str,
         _url: &str,
-        _alertname: Option<&str>,
-    ) -> anyhow::Result<BTreeSet<Pairs>> {
+        _alertnames: &[&str],
+    ) -> anyhow::Result<Listing> {
         anyhow::bail!("this gateway cannot page")
     }
 
@@ -97,6 +112,11 @@ pub trait Receivers: Send + Sync + 'static {
     async fn partition(&self, _: &Sink) -> anyhow::Result<Option<i32>> {
         Ok(None)
     }
+}
+
+/// By which its receiver knows `sink`, as `cluster` runs it.
+fn id_of(cluster: ClusterId, sink: &Sink) -> String {
+    format!("{cluster:08x}-{}", sink.id)
 }
 
 /// What all of a gateway's sinks share.
@@ -109,6 +129,7 @@ struct Sinks {
     followers: live::Followers,
     missed: retrace::Queue,
     budget: budget::Budget,
+    touch: Mutex<touch::Touch>,
 }
 
 impl Client {
@@ -124,10 +145,12 @@ impl Client {
             followers: live::Followers::default(),
             missed: retrace::Queue::default(),
             budget,
+            touch: touch::Touch::new().into(),
         });
         sinks.start(sinks.clone().share_out());
         sinks.start(sinks.clone().report_versions());
         sinks.start(sinks.clone().watch_outbox());
+        sinks.start(sinks.clone().keep_in_touch());
         (0..retrace::AT_ONCE).for_each(|_| sinks.start(sinks.clone().retrace_missed()));
         let mut running = FuturesUnordered::new();
         loop {

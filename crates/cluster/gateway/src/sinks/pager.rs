@@ -1,13 +1,14 @@
-//! Keeps each of a sink's Alertmanagers told of the alerts that are firing.
+//! Keeps each of a sink's Alertmanagers told of the alerts that are firing, and of those that have been resolved.
 //!
-//! Alertmanager stores no alerts, and takes a repeat for the same alert. So each is sent when it fires, again
-//! every [`REPEAT_INTERVAL`], and once more when it is resolved.
+//! Alertmanager stores no alerts, and takes a repeat for the same alert. So a pager has one desired state, which
+//! is [`Told`]. It sends each change of that at once, and repeats it all, dated by Alertmanager's own clock.
 //!
 //! **Invariant:** no alert is resolved for want of knowledge. While the journal or the view cannot be read, those
-//! that were firing are repeated, and an alert about the sink itself fires.
+//! that were firing are repeated, and an alert about the sink itself fires. A new pager therefore begins with
+//! what Alertmanager has from its sink.
 //!
-//! A gateway that is cut off cannot tell whether another has taken its sink over and resolved an alert. So a
-//! pager that is not *in touch* repeats only those that Alertmanager still has.
+//! A gateway that is out of touch, or has yet to catch up, cannot tell what another has said meanwhile. Its pager
+//! repeats only what Alertmanager agrees with.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -16,83 +17,76 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use skewproof_control::Version;
+use skewproof_net::lock;
 use skewproof_query::{Alerting, Destination, Sink};
 use tokio::time::{Instant, sleep};
 
-use super::Sinks;
-use super::alerts::{Moment, Pairs, Saved, Timing, VALID_MS, divide};
+use super::alerts::Saved;
+use super::journal::BATCH_BYTES;
+use super::labels::{Pairs, divide, key_of, with_fixed};
 use super::runner::Runner;
+use super::timing::{Moment, Phase, Terms, Timing};
+use super::told::{Alert, Key, Listing, REPEAT_INTERVAL, Told, VALID_MS};
+use super::touch::{TOUCH, Touch};
+use super::{Receivers, Sinks, Undelivered};
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+pub const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
-const REPEAT_INTERVAL: Duration = Duration::from_secs(15);
+const LISTING_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// A view has fallen behind once its alerts are this much older than they should be.
 pub const MAX_LAG: Duration = Duration::from_secs(30);
-/// A pager is in touch once new versions have come for this long, and never further apart.
-const TOUCH: Duration = Duration::from_secs(2);
 /// Each check goes through all alerts, so checks come one interval later for each so many.
 const ALERTS_IN_CHECK: usize = 5000;
-/// A pager sets its clock by Alertmanager's once they are further apart than this.
-const TOLERATED_SKEW_MS: i64 = 10_000;
 const ALERTS_IN_REQUEST: usize = 256;
 const TROUBLE_NAME: &str = "SkewproofAlertsUnreliable";
 /// The alert about the sink is in no journal, so it must end by itself if a gateway raises it after its sink has
 /// moved. This still leaves a successor the time to raise it again.
 const TROUBLE_VALID_MS: i64 = 90_000;
 
-/// One alert as Alertmanager takes it.
-#[derive(Clone, Debug)]
-pub struct Alert {
-    /// What tells it from all others.
-    pub labels: Pairs,
-    /// What else is known of it.
-    pub annotations: Pairs,
-    /// When it fired, in milliseconds since 1970.
-    pub starts_ms: i64,
-    /// When it was resolved, or else when it will be unless it is sent again.
-    pub ends_ms: i64,
-}
-
 /// What a sink knows of its view.
+#[derive(Default)]
 pub struct Outlook {
-    /// The version up to which it has every change, and the alerts that fire then.
-    pub known: Option<(Moment, Vec<Saved>)>,
-    /// For a new pager, those too that an earlier one may have left firing.
-    pub inherited: Vec<Saved>,
-    /// Why those may not be all.
+    /// The version up to which it has every change.
+    pub reached: Option<Moment>,
+    /// The alerts that fire then, with those that have lately been resolved if they were asked for.
+    pub alerts: Vec<Saved>,
+    /// Whether no others fire.
+    pub is_complete: bool,
+    /// Why the view's rows may not be all, or not be new.
     pub trouble: Option<String>,
 }
 
-/// An alert that an Alertmanager may have as firing.
-struct Told {
-    row: Arc<str>,
-    alert: Alert,
-    is_firing: bool,
-    /// Whether Alertmanager has confirmed `is_firing`.
-    is_confirmed: bool,
-    due: Instant,
-    /// For how long Alertmanager keeps it firing without a repeat.
-    valid_ms: i64,
+/// One Alertmanager, under one definition of the sink.
+struct Line<'a> {
+    receivers: &'a dyn Receivers,
+    sink: &'a Sink,
+    rule: &'a Alerting,
+    /// By which Alertmanager knows the sink's alerts from others.
+    id: &'a str,
+    url: &'a str,
 }
 
-/// What one Alertmanager has been told.
 struct Pager {
-    /// By the labels that all alerts had then, and by their own. The alert about the sink has none of its own.
-    told: BTreeMap<(Arc<str>, Option<Arc<str>>), Told>,
-    is_new: bool,
-    /// Whether an earlier pager may have left the alert about the sink firing.
-    may_inherit_trouble: bool,
+    told: Told,
+    /// All labels of the alerts that were last firing, by those that come from columns.
+    keys: BTreeMap<Arc<str>, Key>,
+    /// The last version for which another gateway may have spoken. An earlier one resolves nothing.
+    missed: Version,
+    /// The last [`Touch::missed`] that has been acted on.
+    touch_missed: Version,
+    /// When to ask Alertmanager what another gateway has left there, and when that will have expired.
+    listing_due: Option<(Instant, Instant)>,
+    /// Whether the journal may have resolutions that `told` lacks.
+    lacks_resolutions: bool,
     started: Instant,
     /// The newest version known, and since when it has been.
-    reached: (Moment, Instant),
-    /// The same for the cluster's newest version, which goes on while the view cannot be read.
-    heard: (Version, Instant),
-    in_touch_from: Instant,
-    /// A time by Alertmanager's clock, which decides when an alert ends, and when that was. At first it is a guess.
-    clock: (i64, Instant),
-    trouble: Option<(Timing, String)>,
+    reached: (Version, Instant),
+    /// A time that Alertmanager's clock had passed at some instant.
+    clock: Option<(i64, Instant)>,
+    /// The alert about the sink, and its last reason.
+    trouble: Option<(Timing, Arc<str>)>,
     /// The last [`Outlook::trouble`] that was of a known view.
-    last_trouble: Option<String>,
+    last_trouble: Option<Arc<str>>,
 }
 
 /// Pages as the sink is defined now, and does nothing while it is paused or of another kind.
@@ -106,11 +100,17 @@ pub(super) async fn run(runner: &Runner, sinks: &Sinks) -> Infallible {
         };
         pagers.retain(|url, _| rule.urls.contains(url));
         for url in &rule.urls {
-            pagers
-                .entry(url.clone())
-                .or_insert_with(|| Pager::new(sinks.now_ms()));
+            pagers.entry(url.clone()).or_insert_with(Pager::new);
         }
-        let all = (pagers.iter_mut()).map(|(url, it)| it.run(runner, sinks, &sink, rule, url));
+        let id = super::id_of(sinks.client.0.control.state().cluster, &sink);
+        let line = |url| Line {
+            receivers: &*sinks.receivers,
+            sink: &sink,
+            rule,
+            id: &id,
+            url,
+        };
+        let all = (pagers.iter_mut()).map(|(url, it)| it.run(runner, sinks, line(url)));
         tokio::select! {
             biased;
             () = altered => {}
@@ -119,297 +119,291 @@ pub(super) async fn run(runner: &Runner, sinks: &Sinks) -> Infallible {
     }
 }
 
-impl Pager {
-    fn new(now_ms: i64) -> Self {
-        Self {
-            told: BTreeMap::new(),
-            is_new: true,
-            may_inherit_trouble: true,
-            started: Instant::now(),
-            reached: (Moment::default(), Instant::now()),
-            heard: (0, Instant::now()),
-            in_touch_from: Instant::now(),
-            clock: (now_ms, Instant::now()),
-            trouble: None,
-            last_trouble: None,
-        }
+impl Line<'_> {
+    /// All labels of the alert that has `own` from its columns.
+    fn labels(&self, own: &str) -> Pairs {
+        let mut labels = with_fixed(self.rule, own);
+        (labels.entry("alertname".into())).or_insert_with(|| self.sink.name.clone());
+        labels
     }
 
-    async fn run(
-        &mut self,
-        runner: &Runner,
-        sinks: &Sinks,
-        sink: &Sink,
-        rule: &Alerting,
-        url: &str,
-    ) {
-        let mut common = Pairs::from([("alertname".into(), sink.name.clone())]);
-        common.extend(rule.fixed_labels.iter().cloned());
-        let tag = Arc::from(format!("{common:?}"));
+    fn trouble_key(&self) -> Key {
+        let mut labels = self.labels("{}");
+        labels.insert("alertname".into(), TROUBLE_NAME.into());
+        labels.insert("sink".into(), self.sink.name.clone());
+        key_of(&labels)
+    }
+
+    /// The sink's alerts that Alertmanager has as firing, and perhaps others.
+    async fn listing(&self) -> anyhow::Result<Listing> {
+        let name = self.labels("{}").remove("alertname").unwrap_or_default();
+        let is_fixed = self.rule.label_columns.iter().all(|it| it != "alertname");
+        let names = [&*name, TROUBLE_NAME];
+        let names = if is_fixed { &names[..] } else { &[] };
+        (self.receivers.firing(self.sink, self.id, self.url, names)).await
+    }
+}
+
+impl Pager {
+    fn new() -> Self {
+        let mut pager = Self {
+            told: Told::default(),
+            keys: BTreeMap::new(),
+            missed: 0,
+            touch_missed: 0,
+            listing_due: None,
+            lacks_resolutions: true,
+            started: Instant::now(),
+            reached: (0, Instant::now()),
+            clock: None,
+            trouble: None,
+            last_trouble: None,
+        };
+        pager.inherit();
+        pager
+    }
+
+    /// Notes that another gateway may have had the sink.
+    fn inherit(&mut self) {
+        let (now, valid) = (Instant::now(), Duration::from_millis(VALID_MS as u64));
+        (self.listing_due, self.lacks_resolutions) = (Some((now, now + valid)), true);
+    }
+
+    async fn run(&mut self, runner: &Runner, sinks: &Sinks, line: Line<'_>) {
+        self.keys.clear();
         self.reached.1 = Instant::now();
         loop {
-            let outlook = runner.outlook(sinks, sink, rule, self.is_new);
-            let Outlook {
-                known,
-                inherited,
-                trouble,
-            } = outlook;
-            // A journal that is being read again shows no trouble, although none may have ended.
-            if trouble.is_some() || known.is_some() {
-                self.last_trouble = trouble;
-            }
-            let trouble = self.last_trouble.clone();
-            if let Some((now, firing)) = known.filter(|it| it.0.version >= self.reached.0.version) {
-                if std::mem::take(&mut self.is_new) {
-                    self.note_firing(inherited, &tag, &common, rule);
-                }
-                if now.version > self.reached.0.version {
-                    self.reached = (now, Instant::now());
-                }
-                self.note_firing(firing, &tag, &common, rule);
-            }
-            let is_well = trouble.is_none() && !self.is_new;
-            self.note_trouble(trouble, &tag, &common, sink, rule);
-            let checked = Instant::now();
-            if !self.is_in_touch(sinks.client.0.control.state().head(), checked) {
-                self.put_off_resolved(sinks, sink, url, checked).await;
-            }
-            let failure = self.send(sinks, sink, url, checked).await.err();
-            if is_well && failure.is_none() && std::mem::take(&mut self.may_inherit_trouble) {
-                self.end_inherited_trouble(sinks, sink, url, (&tag, &common))
-                    .await;
-            }
+            let head = || sinks.client.0.control.state().head();
+            self.adopt(&line, head).await;
+            let touch = *lock(&sinks.touch);
+            self.note_touch(&touch);
+            let outlook = runner.outlook(sinks, line.sink, line.rule, self.lacks_resolutions);
+            self.note_outlook(&line, outlook);
+            let outcome = self.send(&line, || *lock(&sinks.touch), || sinks.now_ms());
+            let failure = outcome.await.err();
             let usual = CHECK_INTERVAL * (1 + self.told.len() / ALERTS_IN_CHECK).min(5) as u32;
             let pause = failure.as_ref().map_or(usual, |_| RETRY_INTERVAL);
-            let host = Destination::host_of(url);
-            runner.note_pager(url, failure.map(|why| format!("{host}: {why}")));
+            let host = Destination::host_of(line.url);
+            runner.note_pager(line.url, failure.map(|it| format!("{host}: {}", it.why())));
             sleep(pause).await;
         }
     }
 
-    fn now_ms(&self) -> i64 {
-        self.clock.0 + self.clock.1.elapsed().as_millis() as i64
+    fn note_touch(&mut self, touch: &Touch) {
+        self.missed = self.missed.max(touch.missed);
+        if touch.length().is_some()
+            && std::mem::replace(&mut self.touch_missed, touch.missed) != touch.missed
+        {
+            self.inherit();
+        }
     }
 
-    /// Notes the cluster's newest version.
-    fn is_in_touch(&mut self, head: Version, now: Instant) -> bool {
-        if now - self.heard.1 > TOUCH {
-            self.in_touch_from = now + TOUCH;
+    /// Takes on what Alertmanager has from the sink, if another gateway may have left something there.
+    async fn adopt(&mut self, line: &Line<'_>, head: impl Fn() -> Version) {
+        let now = Instant::now();
+        let Some((_, expiry)) = self.listing_due.filter(|(due, _)| *due <= now) else {
+            return;
+        };
+        let Ok(listing) = line.listing().await else {
+            let again = Instant::now() + LISTING_RETRY_INTERVAL;
+            self.listing_due = (again < expiry).then_some((again, expiry));
+            return;
+        };
+        self.listing_due = None;
+        let trouble = line.trouble_key();
+        for (labels, annotations) in listing {
+            let (key, Some(annotations)) = (key_of(&labels), annotations) else {
+                continue;
+            };
+            if key == trouble && !self.told.is_firing(&key) {
+                let mut timing = Timing::default();
+                timing.phase = Phase::Firing(0);
+                let why = Arc::<str>::from("its journal has yet to be read");
+                self.last_trouble.get_or_insert(why.clone());
+                self.trouble = Some((timing, why));
+            }
+            self.missed = self.missed.max(head() + 1);
+            self.told.adopt(&key, annotations);
         }
-        if head > self.heard.0 {
-            self.heard = (head, now);
-        }
-        self.in_touch_from <= now
     }
 
-    /// Notes that just these of the view's alerts are firing.
-    fn note_firing(&mut self, firing: Vec<Saved>, tag: &Arc<str>, common: &Pairs, rule: &Alerting) {
-        for ((own_tag, key), told) in &mut self.told {
-            let is_firing = |key| firing.binary_search_by_key(&key, |it| &it.0).is_ok();
-            if own_tag != tag || key.as_ref().is_some_and(|it| !is_firing(it)) {
-                told.set_firing(false);
+    fn note_outlook(&mut self, line: &Line, outlook: Outlook) {
+        // A journal that is being read again shows no trouble, although none may have ended.
+        let is_known = outlook.reached.is_some_and(|it| it.version >= self.missed);
+        if outlook.trouble.is_some() || is_known {
+            self.last_trouble = outlook.trouble.map(Arc::from);
+        }
+        if let Some(now) = outlook.reached.filter(|it| it.version >= self.reached.0) {
+            if now.version > self.reached.0 {
+                self.reached = (now.version, Instant::now());
+            }
+            self.note_alerts(line, outlook.alerts, now, is_known && outlook.is_complete);
+        }
+        self.note_trouble(line);
+        self.told.forget_resolved();
+    }
+
+    fn note_alerts(&mut self, line: &Line, alerts: Vec<Saved>, now: Moment, is_complete: bool) {
+        let mut earlier = std::mem::take(&mut self.keys);
+        for (own, timing, row) in alerts {
+            let key = (earlier.remove(&own)).unwrap_or_else(|| key_of(&line.labels(&own)));
+            let describe = || divide(&row, line.rule).unwrap_or_default().1;
+            if let Phase::Firing(since_ms) = timing.phase {
+                self.told.fire(&key, &row, now.ms - since_ms, describe);
+                self.keys.insert(own, key);
+            } else if is_complete && !self.told.has(&key) {
+                self.told.fire(&key, &row, 0, describe);
             }
         }
-        for (key, timing, row) in firing {
-            let describe = || {
-                let (mut labels, annotations) = divide(&row, rule).unwrap_or_default();
-                labels = common.clone().into_iter().chain(labels).collect();
-                (labels, annotations)
-            };
-            self.fire(
-                (tag.clone(), Some(key)),
-                &row,
-                timing.starts_ms(rule),
-                describe,
-            );
+        if is_complete {
+            let trouble = line.trouble_key();
+            (self.told).resolve_all_but(&self.keys.values().chain([&trouble]).collect());
+            self.lacks_resolutions = false;
         }
     }
 
     /// The alert about the sink waits and lingers as its others do, but waits no longer than [`MAX_LAG`].
-    fn note_trouble(
-        &mut self,
-        why: Option<String>,
-        tag: &Arc<str>,
-        common: &Pairs,
-        sink: &Sink,
-        rule: &Alerting,
-    ) {
+    fn note_trouble(&mut self, line: &Line) {
         let is_stuck = self.reached.1.elapsed() > MAX_LAG;
-        let why = why.or_else(|| is_stuck.then(|| format!("it has not been read for {MAX_LAG:?}")));
-        let elapsed = self.started.elapsed();
+        let stuck = || is_stuck.then(|| format!("it has not been read for {MAX_LAG:?}").into());
+        let (why, elapsed) = (
+            self.last_trouble.clone().or_else(stuck),
+            self.started.elapsed(),
+        );
         let now = Moment {
-            version: elapsed.as_micros() as u64,
+            version: elapsed.as_micros() as u64 + 1,
             ms: elapsed.as_millis() as i64,
+            step_ms: 0,
         };
-        let rule = &Alerting {
-            for_ms: rule.for_ms.min(MAX_LAG.as_millis() as i64),
-            ..rule.clone()
+        let terms = Terms {
+            for_ms: line.rule.for_ms.min(MAX_LAG.as_millis() as i64),
+            keep_firing_for_ms: line.rule.keep_firing_for_ms,
+            ..Terms::default()
         };
-        let holds = why.is_some();
-        if let Some(why) = why {
-            self.trouble
-                .get_or_insert((Timing::beginning(now), String::new()))
-                .1 = why;
+        if let Some(why) = &why {
+            let new = (Timing::beginning(now), why.clone());
+            self.trouble.get_or_insert(new).1 = why.clone();
         }
-        let Some((timing, why)) = &mut self.trouble else {
+        let Some((timing, reason)) = &mut self.trouble else {
             return;
         };
-        timing.note(holds, now, rule);
-        let (key, why) = ((tag.clone(), None), Arc::<str>::from(why.as_str()));
-        if timing.is_firing(now, rule) {
-            self.fire(key, &why, i64::MAX, || {
-                let labels = trouble_labels(common, sink);
-                let summary = format!("Alerts from the view {} may be missing: {why}", sink.view);
-                (labels, Pairs::from([("summary".into(), summary)]))
-            });
-        } else if let Some(told) = self.told.get_mut(&key) {
-            told.set_firing(false);
+        timing.note(why.is_some(), now, &terms);
+        match timing.at(now, &terms).is_firing() {
+            true => self.told.fire(&line.trouble_key(), reason, 0, || {
+                let view = &line.sink.view;
+                let summary = format!("Alerts from the view {view} may be missing: {reason}");
+                Pairs::from([("summary".into(), summary)])
+            }),
+            false => self.told.resolve(&line.trouble_key()),
         }
     }
 
-    /// Resolves the alert about the sink if Alertmanager has it from another pager. One that it never had would
-    /// be reported as resolved.
-    async fn end_inherited_trouble(
-        &mut self,
-        sinks: &Sinks,
-        sink: &Sink,
-        url: &str,
-        (tag, common): (&Arc<str>, &Pairs),
-    ) {
-        let (key, labels) = ((tag.clone(), None), trouble_labels(common, sink));
-        let firing = sinks.receivers.firing(sink, url, Some(TROUBLE_NAME)).await;
-        if firing.is_ok_and(|it| it.contains(&labels)) && !self.told.contains_key(&key) {
-            self.fire(key.clone(), &"".into(), i64::MAX, || {
-                (labels.clone(), Pairs::new())
-            });
-            self.told.entry(key).and_modify(|it| it.set_firing(false));
-        }
+    /// Whether no other gateway can know more than this one.
+    fn is_current(&self, touch: &Touch) -> bool {
+        // If the view cannot be read here, it cannot be read anywhere.
+        (touch.length()).is_some_and(|it| self.reached.0 >= self.missed || it > MAX_LAG)
     }
 
-    /// `describe` gives the labels and annotations for `row`. A change of these alone waits for the next repeat.
-    fn fire(
-        &mut self,
-        key: (Arc<str>, Option<Arc<str>>),
-        row: &Arc<str>,
-        starts_ms: i64,
-        describe: impl Fn() -> (Pairs, Pairs),
-    ) {
-        let valid_ms = key.1.as_ref().map_or(TROUBLE_VALID_MS, |_| VALID_MS);
-        let told = self.told.entry(key).or_insert_with(|| {
-            let (labels, annotations) = describe();
-            Told {
-                row: row.clone(),
-                alert: Alert {
-                    labels,
-                    annotations,
-                    starts_ms,
-                    ends_ms: i64::MAX,
-                },
-                is_firing: true,
-                is_confirmed: false,
-                due: Instant::now(),
-                valid_ms,
-            }
-        });
-        told.set_firing(true);
-        if told.due <= Instant::now() && told.row != *row {
-            (told.row, told.alert.annotations) = (row.clone(), describe().1);
+    /// The alerts that are due, without the repeats that might undo what another gateway has said.
+    async fn due(&mut self, line: &Line<'_>, is_current: bool) -> Vec<Key> {
+        let (now, trouble) = (Instant::now(), line.trouble_key());
+        // Another gateway may have seen the next incident, or raised the alert about the sink while it was cut off.
+        let is_blind = self.reached.1.elapsed() > TOUCH;
+        let is_risky = |(key, is_repeat): &(Key, bool)| match self.told.is_firing(key) {
+            true => *is_repeat && !is_current && *key != trouble,
+            false => *is_repeat && (!is_current || is_blind || *key == trouble),
+        };
+        let mut due = self.told.due(now);
+        if due.iter().any(is_risky) {
+            let keys = |all: Listing| BTreeSet::from_iter(all.keys().map(key_of));
+            let listed = line.listing().await.ok().map(keys);
+            // If it cannot be asked, a page too many is the lesser evil.
+            let is_disputed = |it: &mut (Key, bool)| {
+                let is_listed = listed.as_ref().is_none_or(|all| all.contains(&it.0));
+                is_risky(it) && self.told.is_firing(&it.0) != is_listed
+            };
+            let disputed = Vec::from_iter(due.extract_if(.., is_disputed).map(|it| it.0));
+            self.told.put_off(&disputed, now + REPEAT_INTERVAL);
         }
+        due.into_iter().map(|(key, _)| key).collect()
     }
 
-    /// Skips the repeats that are due by `now` of the view's alerts which Alertmanager does not have.
-    async fn put_off_resolved(&mut self, sinks: &Sinks, sink: &Sink, url: &str, now: Instant) {
-        let of_view = self.told.iter_mut().filter(|((_, key), _)| key.is_some());
-        let repeats = of_view
-            .map(|(_, it)| it)
-            .filter(|it| it.is_firing && it.is_confirmed && it.due <= now);
-        let repeats = Vec::from_iter(repeats);
-        let names = BTreeSet::from_iter(
-            repeats
-                .iter()
-                .filter_map(|it| it.alert.labels.get("alertname")),
-        );
-        let name = names
-            .first()
-            .filter(|_| names.len() == 1)
-            .map(|it| it.as_str());
-        // If it cannot be asked, a page too many is the lesser evil.
-        if !repeats.is_empty()
-            && let Ok(firing) = sinks.receivers.firing(sink, url, name).await
-        {
-            let resolved = repeats
-                .into_iter()
-                .filter(|it| !firing.contains(&it.alert.labels));
-            resolved.for_each(|it| it.due = now + REPEAT_INTERVAL);
-        }
-    }
-
-    /// Sends the alerts that are due by `now`.
+    /// Sends the alerts that are due. `own_ms` is the gateway's clock, which serves if Alertmanager gives no date.
     async fn send(
         &mut self,
-        sinks: &Sinks,
-        sink: &Sink,
-        url: &str,
-        now: Instant,
-    ) -> Result<(), String> {
-        let (now_ms, mut heard) = (self.now_ms(), None);
-        self.told
-            .retain(|_, it| it.is_firing || it.alert.ends_ms > now_ms);
-        let mut due = Vec::from_iter(self.told.values_mut().filter(|it| it.due <= now));
-        let (mut outcome, mut batches) = (Ok(()), due.chunks_mut(ALERTS_IN_REQUEST));
-        while outcome.is_ok()
-            && let Some(batch) = batches.next()
-        {
-            let alerts = Vec::from_iter(batch.iter_mut().map(|it| it.next_alert(now_ms)));
-            outcome = (sinks.receivers.page(sink, url, &alerts).await).map(|date| {
-                heard = Some((date.unwrap_or_else(|| sinks.now_ms()), Instant::now()));
+        line: &Line<'_>,
+        touch: impl Fn() -> Touch,
+        own_ms: impl Fn() -> i64,
+    ) -> Result<(), Undelivered> {
+        let was_current = self.is_current(&touch());
+        let (due, trouble) = (self.due(line, was_current).await, line.trouble_key());
+        let (mut rest, mut most) = (&due[..], ALERTS_IN_REQUEST);
+        while !rest.is_empty() && (!was_current || self.is_current(&touch())) {
+            let Some((date_ms, heard)) = self.clock else {
+                self.post(line, &[], &own_ms).await?;
+                continue;
+            };
+            let (now_ms, mut bytes) = (date_ms + heard.elapsed().as_millis() as i64, 0);
+            let fitting = rest.iter().take(most).take_while(|key| {
+                let has_room = bytes < BATCH_BYTES;
+                bytes += self.told.bytes(key);
+                has_room
             });
-            for told in batch.iter_mut().filter(|_| outcome.is_ok()) {
-                (told.due, told.is_confirmed) = (now + REPEAT_INTERVAL, true);
+            let batch = &rest[..fitting.count()];
+            let alerts = Vec::from_iter(batch.iter().filter_map(|key| {
+                let valid_ms = if *key == trouble {
+                    TROUBLE_VALID_MS
+                } else {
+                    VALID_MS
+                };
+                self.told.alert(key, now_ms, valid_ms)
+            }));
+            match self.post(line, &alerts, &own_ms).await {
+                Err(failure) if failure.is_refusal() && batch.len() > 1 => most = batch.len() / 2,
+                Err(failure) if failure.is_refusal() => {
+                    // The others go first next time.
+                    self.told.put_off(batch, Instant::now());
+                    return Err(failure);
+                }
+                Err(failure) => return Err(failure),
+                Ok(date_ms) => {
+                    self.told.put_off(batch, Instant::now() + REPEAT_INTERVAL);
+                    if date_ms > now_ms + TROUBLE_VALID_MS / 2 {
+                        // Its clock has jumped, or this machine has slept, so they may have come too late.
+                        self.told.repeat_all(Instant::now());
+                    }
+                    rest = &rest[batch.len()..];
+                }
             }
         }
-        // An answer may have been dated at any moment since the first request.
-        let plausible = now_ms - TOLERATED_SKEW_MS..=self.now_ms() + TOLERATED_SKEW_MS;
-        if let Some(heard) = heard.filter(|it| !plausible.contains(&it.0)) {
-            self.told.values_mut().for_each(|it| it.due = now);
-            self.clock = heard;
-        }
-        self.told.retain(|_, it| it.is_firing || it.due <= now);
-        if outcome.is_err() {
-            // It may have been restarted, and have none of them.
-            self.told.values_mut().for_each(|it| it.due = now);
-        }
-        outcome.map_err(|it| it.why())
+        Ok(())
+    }
+
+    /// Returns the date of the answer.
+    async fn post(
+        &mut self,
+        line: &Line<'_>,
+        alerts: &[Alert],
+        own_ms: impl Fn() -> i64,
+    ) -> Result<i64, Undelivered> {
+        let outcome = (line.receivers.page(line.sink, line.id, line.url, alerts)).await;
+        let date_ms = match outcome {
+            Ok(date_ms) => date_ms.unwrap_or_else(own_ms),
+            // A proxy may object to an empty list.
+            Err(failure) if failure.is_refusal() && alerts.is_empty() => own_ms(),
+            Err(failure) => {
+                if !failure.is_refusal() {
+                    // It may have been restarted, and have none of them.
+                    self.told.repeat_all(Instant::now());
+                }
+                return Err(failure);
+            }
+        };
+        self.clock = Some((date_ms, Instant::now()));
+        Ok(date_ms)
     }
 }
 
-fn trouble_labels(common: &Pairs, sink: &Sink) -> Pairs {
-    let own = [("alertname", TROUBLE_NAME), ("sink", &sink.name)];
-    let own = own.map(|(name, value)| (name.into(), value.into()));
-    common.clone().into_iter().chain(own).collect()
-}
-
-impl Told {
-    fn set_firing(&mut self, is_firing: bool) {
-        if std::mem::replace(&mut self.is_firing, is_firing) != is_firing {
-            (self.due, self.is_confirmed) = (Instant::now(), false);
-        }
-    }
-
-    /// Its own `ends_ms` is the time by which Alertmanager will have resolved it unasked.
-    fn next_alert(&mut self, now_ms: i64) -> Alert {
-        let alert = &mut self.alert;
-        alert.starts_ms = alert.starts_ms.min(now_ms - 1);
-        if self.is_firing || alert.ends_ms == i64::MAX {
-            alert.ends_ms = now_ms + self.valid_ms;
-        }
-        Alert {
-            ends_ms: if self.is_firing {
-                alert.ends_ms
-            } else {
-                now_ms
-            },
-            ..alert.clone()
-        }
-    }
-}
+#[cfg(test)]
+#[path = "pager_tests.rs"]
+mod tests;

@@ -2,6 +2,9 @@
 //! makes for the purpose (see the router's `retrace` module).
 //!
 //! The sinks of one provider share a stand-in. If its router is lost, they go on in a new one from where they are.
+//!
+//! **Invariant:** a version is given up only if a stand-in that began there has failed. One that fails later may
+//! only have outlived what it began from, or its time.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -23,7 +26,7 @@ use crate::records::Errand;
 
 /// How many stand-ins a gateway uses at a time.
 pub const AT_ONCE: usize = 8;
-/// Later changes wait for a stand-in, so it is given up after this long.
+/// Later changes wait for a stand-in, so it is given up if it cannot answer for one version in this time.
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 const KEEP_INTERVAL: Duration = Duration::from_secs(1);
 const KEEP_DEADLINE: Duration = Duration::from_secs(3);
@@ -67,6 +70,8 @@ struct StandIn {
     on_error: OnError,
     plan: Plan,
     started: Instant,
+    /// When it last answered for a version, or else was started.
+    answered: Arc<Mutex<Instant>>,
     /// Why no router could do better, if that is so.
     verdict: Arc<OnceLock<String>>,
 }
@@ -86,13 +91,6 @@ impl Sinks {
                     self.missed.add(cursor);
                 } else if state.footstep(cursor.next).is_none() {
                     cursor.give_up(Some("they are too long ago".into()));
-                } else if state
-                    .layout
-                    .with_sources(rounds.key.0)
-                    .iter()
-                    .any(|it| !it.lifecycle.is_active())
-                {
-                    cursor.give_up(Some("the view has been stopped".into()));
                 } else if end <= cursor.source.until
                     && !(cursor.next..=end).any(|it| rounds.may_change(&state, it))
                 {
@@ -121,6 +119,7 @@ impl Sinks {
             on_error: rounds.key.1,
             plan: Plan::default(),
             started: Instant::now(),
+            answered: Mutex::new(Instant::now()).into(),
             verdict: Arc::default(),
         };
         let outcome = tokio::select! {
@@ -128,9 +127,9 @@ impl Sinks {
             outcome = self.step_through(rounds, stand_in.clone()) => outcome,
             lost = stand_in.keep() => Err(lost),
         };
-        if let Some((why, first)) = stand_in.verdict.get().zip(rounds.first_wanted()) {
-            // A cursor that begins later may still have what it needs.
-            let hopeless = rounds.cursors().filter(|it| it.next == first);
+        if let Some(why) = stand_in.verdict.get() {
+            // A cursor that begins later, or has got further, may still have what it needs.
+            let hopeless = rounds.cursors().filter(|it| it.next == version);
             hopeless.for_each(|it| it.give_up(Some(why.clone())));
         }
         outcome
@@ -144,11 +143,12 @@ impl Sinks {
         let mut first = None;
         while let Some(wanted) = rounds.first_wanted() {
             let state = self.client.0.control.state();
-            let version = rounds.next_taken(&state, wanted).unwrap_or(Version::MAX);
+            // Cursors stay with the stand-in, since the trail would forget the versions that they had passed.
+            let version = rounds.next_to_ask(&state, wanted).unwrap_or(Version::MAX);
             for mut cursor in rounds.remove(|it| it.last < version) {
                 cursor.advance(cursor.last, None);
             }
-            if rounds.first_wanted().is_none_or(|it| it > version) || rounds.pass(&state, version) {
+            if rounds.first_wanted().is_none_or(|it| it > version) {
                 continue;
             } else if first.is_none() {
                 let (view, offset) = (rounds.key.0, state.mark.offset);
@@ -166,6 +166,7 @@ impl Sinks {
                 ..stand_in.clone()
             });
             rounds.step(self, &lanes).await?;
+            *lock(&stand_in.answered) = Instant::now();
         }
         if let Some(first) = first {
             let (view, last, took) = (rounds.key.0, stand_in.version, stand_in.started.elapsed());
@@ -202,13 +203,17 @@ impl StandIn {
 
     /// Tells the router now and then that the stand-in is still wanted, until it is lost or takes too long.
     async fn keep(&self) -> Unavailable {
-        for _ in 0..TIME_LIMIT.as_millis() / KEEP_INTERVAL.as_millis() {
+        // Turns are counted, since the time for which this gateway was paused is not the stand-in's.
+        let (mut turns, mut answered) = (0, self.started);
+        while turns < TIME_LIMIT.as_millis() / KEEP_INTERVAL.as_millis() {
+            let earlier = std::mem::replace(&mut answered, *lock(&self.answered));
+            turns = if earlier == answered { turns + 1 } else { 0 };
             sleep(KEEP_INTERVAL).await;
             if let Err(lost) = self.call(Retrace::Keep, KEEP_DEADLINE).await {
                 return lost;
             }
         }
-        self.condemn(format!("retracing them takes over {TIME_LIMIT:?}"))
+        self.condemn(format!("retracing one takes over {TIME_LIMIT:?}"))
     }
 }
 

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 
 use super::Sinks;
 use super::feed::{Cursor, Step};
+use super::labels::cut;
 use super::outbox::USER;
 use super::rows::{MAX_ROW_BYTES, MAX_VIEW_BYTES, Rows, too_large};
 
@@ -120,8 +121,8 @@ impl Rounds {
         (state.footstep(version)).is_none_or(|step| self.upstream.may_change_at(step))
     }
 
-    /// Covers `version` without asking any cell, if that is possible.
-    pub fn pass(&mut self, state: &ControlState, version: Version) -> bool {
+    /// Whether `version` can be covered without asking any cell.
+    pub fn can_pass(&self, state: &ControlState, version: Version) -> bool {
         let skipping = self.lanes[Reading::Skipping as usize].as_ref();
         let asked = skipping.and_then(|it| it.version()).unwrap_or(0);
         let must_ask = |(cursor, member): &(Cursor, Member)| {
@@ -129,12 +130,20 @@ impl Rounds {
             let may_have_healed = member.failure.iter().any(|it| it.seen < asked);
             cursor.next <= version && (is_new || may_have_healed)
         };
-        if self.may_change(state, version) || self.members.iter().any(must_ask) {
-            return false;
-        }
+        !self.may_change(state, version) && !self.members.iter().any(must_ask)
+    }
+
+    /// The first version from `from` on that the provider takes, and that cannot be passed.
+    pub fn next_to_ask(&self, state: &ControlState, from: Version) -> Option<Version> {
+        let after = |it: &Version| self.next_taken(state, it + 1);
+        let mut taken = std::iter::successors(self.next_taken(state, from), after);
+        taken.find(|it| !self.can_pass(state, *it))
+    }
+
+    /// Covers a version that [can be passed](Self::can_pass).
+    pub fn pass(&mut self, version: Version) {
         let due = self.cursors().filter(|it| it.next <= version);
         due.for_each(|it| it.advance(version, None));
-        true
     }
 
     /// Has every cursor start again from all its rows.
@@ -241,6 +250,9 @@ impl Member {
         for (count, (row, copies)) in (1..).zip(changes) {
             let text = sinks.receivers.encode(&cursor.source.rows.columns, row);
             match text.len() > MAX_ROW_BYTES {
+                true if cursor.sink.destination.alerting().is_some() => {
+                    rows.add(&cut(&text), *copies)
+                }
                 true => has_huge_row = true,
                 false => rows.add(&text, *copies),
             }

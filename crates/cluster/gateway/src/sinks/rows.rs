@@ -11,7 +11,7 @@ pub const MAX_ROW_BYTES: usize = skewproof_input::MAX_RECORDS_BYTES / 2 - (1 << 
 pub const CHANGE_BYTES: usize = 64;
 
 /// Rows as texts, each with its number of copies. None has zero.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Rows {
     copies: BTreeMap<Arc<str>, i64>,
     bytes: usize,

@@ -30,6 +30,9 @@ pub struct Sink {
     /// Whether its changes are only saved, and not delivered.
     #[serde(default)]
     pub is_paused: bool,
+    /// How often it has been sent to another receiver.
+    #[serde(default)]
+    pub address: u64,
 }
 
 /// Where a sink sends.

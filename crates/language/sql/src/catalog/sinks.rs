@@ -112,6 +112,7 @@ impl SinkStatement {
                     headers,
                     partition: None,
                     is_paused: false,
+                    address: 0,
                 };
                 defined.tag = "CREATE SINK".into();
                 if !catalog.sinks.contains_key(&sink.name) {
@@ -175,6 +176,7 @@ fn alter(shared: &mut Arc<Sink>, alteration: Alteration) -> Result<Option<Arc<Si
             // Other addresses may lead to the same brokers.
             let is_same_topic = destination.public() == sink.destination.public();
             sink.partition = sink.partition.filter(|_| is_same_topic);
+            sink.address += u64::from(destination != sink.destination);
             (sink.destination, sink.headers) = (destination, headers);
             return Ok(Some(shared.clone()));
         }

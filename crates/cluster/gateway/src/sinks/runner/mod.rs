@@ -1,6 +1,13 @@
 //! One sink on one gateway: saves the changes from its feed in its journal, and delivers them from there.
 //!
 //! Whenever it is not certain what the journal holds, it drops all that it knows and reads the journal again.
+//!
+//! **Invariant:** a gateway that has been relieved of a sink does no harm when it wakes.
+//!
+//! - It sends changes only once it has added a record itself. So whoever had the sink before can add no more, and
+//!   cannot set aside what this one delivers.
+//! - It reports a version as saved only if it has read that version, or has itself recorded the end of a gap after it.
+//! - It announces no gap for a version that another has saved.
 
 mod paging;
 
@@ -18,10 +25,11 @@ use skewproof_query::Sink;
 use tokio::sync::{MutexGuard, Notify};
 use tokio::time::{Instant, sleep, timeout};
 
-use super::alerts::Alerts;
+use self::paging::{Look, moment_of};
 use super::courier::{Attempt, Courier};
 use super::feed::{Break, Feed, Step, Steps};
-use super::journal::{Journal, Record};
+use super::journal::Journal;
+use super::records::Record;
 use super::rows::{MAX_VIEW_BYTES, too_large};
 use super::{SinkProgress, Sinks, pager};
 use crate::Client;
@@ -54,6 +62,8 @@ pub struct Runner {
     altered: Notify,
     /// What is wrong with its Alertmanagers, by their URLs.
     pager_errors: Mutex<BTreeMap<String, String>>,
+    /// Since when its alerts have been waiting for senders to catch up, if they are.
+    held_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Default)]
@@ -62,8 +72,11 @@ struct State {
     /// The newest version when the journal was read or a gap ended, and when that was.
     began: Option<(Version, Instant)>,
     feed: Weak<Feed>,
-    /// Whether the receiver has been told of a gap, and the view has not been read since.
-    is_in_gap: bool,
+    /// Whether it has added to the journal since it read it.
+    has_written: bool,
+    look: Option<Look>,
+    /// The end of a hold on its alerts that the journal has yet to get.
+    hold_until_ms: Option<i64>,
     /// How many records the outbox was last seen to have.
     known_records: u64,
     /// The error of the view's failing rows, once the journal has a gap for it.
@@ -85,6 +98,14 @@ fn without_known_failures(steps: &Steps, mut known: Option<Arc<str>>) -> (Steps,
     (news, known)
 }
 
+fn records_for(journal: &Journal, sinks: &Sinks, steps: &Steps) -> Option<Vec<Record>> {
+    let (control, most) = (
+        sinks.client.0.control.state(),
+        sinks.budget.limit(MAX_VIEW_BYTES),
+    );
+    journal.records_for(steps, most, sinks.now_ms(), |it| moment_of(&control, it))
+}
+
 impl Runner {
     pub fn new(sink: Arc<Sink>) -> Self {
         let (state, turn, to_save, to_deliver, to_retry, to_report, altered) = Default::default();
@@ -100,6 +121,7 @@ impl Runner {
             to_page: Notify::new(),
             altered,
             pager_errors: Mutex::default(),
+            held_since: Mutex::default(),
         }
     }
 
@@ -145,11 +167,15 @@ impl Runner {
         state.journal.bytes() + state.feed.upgrade().map_or(0, |it| it.bytes())
     }
 
-    /// See [`Feed::reached`]. Within a gap, it wants no version up to the `newest`.
+    /// See [`Feed::reached`]. Within a gap, it wants no version up to the `newest`. But it cannot call any saved,
+    /// since another gateway may have ended that gap.
     pub fn reached(&self, newest: Version) -> Option<(Version, Version)> {
         let state = lock(&self.state);
-        let in_gap = state.is_in_gap.then_some((newest, newest));
-        state.feed.upgrade().map(|it| it.reached()).or(in_gap)
+        let reached = state.feed.upgrade().map(|it| it.reached());
+        match state.journal.is_in_gap {
+            true => Some((0, reached.map_or(newest, |(_, read)| read))),
+            false => reached,
+        }
     }
 
     /// Runs until it is dropped.
@@ -174,46 +200,53 @@ impl Runner {
         // A journal that is read after this has all that the state says it has.
         let control = sinks.client.fresh_state().await?;
         let saved = control.sink_version(self.sink.id);
-        let next = saved.context("the sink has been dropped")? + 1;
+        let saved = saved.context("the sink has been dropped")?;
         let (records, progress) = sinks.client.read_journal(self.sink.id).await?;
         let first = records.keys().next().copied().unwrap_or(0);
         let mut journal = Journal::starting_at(first, progress.delivered, control.cluster);
-        journal.alerts = (lock(&self.defined).destination.alerting().cloned()).map(Alerts::new);
+        let sink = lock(&self.defined).clone();
+        let pages = sink.destination.alerting().is_some();
+        journal.presume(sink.destination.alerting());
         for (number, body) in records {
             ensure!(number == journal.numbers.end, "the journal lacks a record");
             journal.push(serde_json::from_str(&body)?);
         }
         // The journal may have only a part of its last version.
-        let next = next.max(journal.version);
+        let next = journal.version.max(saved + 1);
+        journal.presume(None);
         *lock(&self.state) = State {
+            look: (pages && journal.numbers.end > 0).then(|| Look::at_version(&control, saved)),
             journal,
             began: Some((control.head(), Instant::now())),
             ..State::default()
         };
         tokio::select! {
             biased;
-            failure = self.save(sinks, next) => failure,
+            failure = self.save(sinks, &sink, next) => failure,
+            failure = self.keep_paging_recorded(sinks), if pages => failure,
             failure = self.retry(sinks) => failure,
-            failure = self.deliver(sinks) => failure,
+            failure = self.deliver(sinks, pages) => failure,
             never = self.report(sinks) => Ok(never),
         }
     }
 
     /// Saves the changes of every version from `next` on, or else a gap.
-    async fn save(&self, sinks: &Arc<Sinks>, mut next: Version) -> Result<Infallible> {
+    async fn save(
+        &self,
+        sinks: &Arc<Sinks>,
+        sink: &Arc<Sink>,
+        mut next: Version,
+    ) -> Result<Infallible> {
         let (control, mut pause) = (&sinks.client.0.control, FIRST_PAUSE);
         loop {
-            let Break { version, error } = self.follow(sinks, next).await?;
-            if !lock(&self.state).is_in_gap {
+            let Break { version, error } = self.follow(sinks, sink, next).await?;
+            if !lock(&self.state).journal.is_in_gap {
+                let gap = vec![(version, Step::Gap.into())];
+                self.prepare_for(sinks, &gap).await?;
                 let turn = self.turn.lock().await;
-                let gap = lock(&self.state).journal.records_for(
-                    &vec![(version, Step::Gap.into())],
-                    0,
-                    self.times(sinks),
-                );
-                self.append_visibly(sinks, turn, gap.unwrap_or_default())
-                    .await?;
-                (lock(&self.state).is_in_gap, pause) = (true, FIRST_PAUSE);
+                let records = records_for(&lock(&self.state).journal, sinks, &gap);
+                (self.append_visibly(sinks, turn, records.unwrap_or_default())).await?;
+                pause = FIRST_PAUSE;
             }
             lock(&self.state).view_error = error;
             self.to_report.notify_one();
@@ -224,16 +257,30 @@ impl Runner {
                 .has_much_room(sinks.budget.limit(BACKLOG_BYTES))
             {
                 self.to_save.notified().await;
+                self.check_journal_end().await?;
             }
             next = version.max(control.state().head() + 1);
         }
     }
 
+    /// Does what must come before `steps` are saved.
+    async fn prepare_for(&self, sinks: &Sinks, steps: &Steps) -> Result<()> {
+        let saved = sinks.client.0.control.state().sink_version(self.sink.id);
+        let is_needless = |(version, step): &(Version, Arc<Step>)| {
+            matches!(**step, Step::Gap) && Some(*version) <= saved
+        };
+        ensure!(
+            !steps.iter().any(is_needless),
+            "another gateway has got further"
+        );
+        self.record_paging(sinks).await
+    }
+
     /// Saves what a new feed brings, until that breaks off or the journal has no room.
-    async fn follow(&self, sinks: &Arc<Sinks>, next: Version) -> Result<Break> {
+    async fn follow(&self, sinks: &Arc<Sinks>, sink: &Arc<Sink>, next: Version) -> Result<Break> {
         let source = sinks.client.0.control.state().sink_source(&self.sink, next);
         let source = source.context("the sink has been dropped")?;
-        let (feed, cursor) = Feed::new(self.sink.clone(), source, next);
+        let (feed, cursor) = Feed::new(sink.clone(), source, next);
         lock(&self.state).feed = Arc::downgrade(&feed);
         sinks.follow(cursor);
         loop {
@@ -249,6 +296,7 @@ impl Runner {
                 }
                 continue;
             };
+            self.prepare_for(sinks, &steps).await?;
             let turn = self.turn.lock().await;
             let records = {
                 let mut state = lock(&self.state);
@@ -259,15 +307,11 @@ impl Runner {
                     });
                 }
                 let (news, failure) = without_known_failures(&steps, state.failure.clone());
-                let Some(records) = state.journal.records_for(
-                    &news,
-                    sinks.budget.limit(MAX_VIEW_BYTES),
-                    self.times(sinks),
-                ) else {
+                let Some(records) = records_for(&state.journal, sinks, &news) else {
                     let error = Some(too_large());
                     return Ok(Break { version, error });
                 };
-                if std::mem::take(&mut state.is_in_gap) {
+                if state.journal.is_in_gap {
                     state.began = Some((version, Instant::now()));
                 }
                 if state.view_error.take().is_some() || state.failure != failure {
@@ -278,17 +322,6 @@ impl Runner {
             };
             self.append_visibly(sinks, turn, records).await?;
             feed.pop(&steps);
-        }
-    }
-
-    /// The time to give each version's changes.
-    fn times(&self, sinks: &Sinks) -> impl Fn(Version) -> i64 + use<> {
-        let (control, now_ms) = (sinks.client.0.control.state(), sinks.now_ms());
-        let pages = lock(&self.defined).destination.alerting().is_some();
-        move |version| match control.footstep(version) {
-            _ if !pages => now_ms,
-            Some(footstep) => footstep.time_micros / 1000,
-            None => control.time_micros() / 1000,
         }
     }
 
@@ -330,7 +363,11 @@ impl Runner {
             let receipt = client.extend_journal(self.sink.id, number, &body).await?;
             let is_first = client.duplicates(receipt).await? == 0;
             ensure!(is_first, "another gateway has added to the journal");
-            lock(&self.state).journal.push(record);
+            {
+                let mut state = lock(&self.state);
+                state.journal.push(record);
+                state.has_written = true;
+            }
             self.to_deliver.notify_one();
             self.to_report.notify_one();
             last = Some(receipt);
@@ -364,18 +401,19 @@ impl Runner {
     }
 
     /// Delivers as the sink is defined now, and starts again whenever that changes.
-    async fn deliver(&self, sinks: &Sinks) -> Result<Infallible> {
+    async fn deliver(&self, sinks: &Sinks, pages: bool) -> Result<Infallible> {
         loop {
             let sink = lock(&self.defined).clone();
-            self.check_rule(&sink)?;
-            let pages = sink.destination.alerting().is_some();
+            self.record_paging(sinks).await?;
+            let is_same_kind = pages == sink.destination.alerting().is_some();
+            ensure!(is_same_kind, "it has become another kind of sink");
             let mut courier = Courier::new(&*sinks.receivers, &sink);
             loop {
                 let error = tokio::select! {
                     biased;
                     () = self.altered.notified() => break,
                     never = self.pass_over_changes(), if pages => match never {},
-                    error = self.deliver_to(sinks, &sink, &mut courier), if !pages && !sink.is_paused => error,
+                    error = self.deliver_to(sinks, &sink, &mut courier), if !pages && !sink.is_paused => error?,
                 };
                 // This must not be cancelled, or the change might be sent both now and later.
                 let turn = self.turn.lock().await;
@@ -388,19 +426,30 @@ impl Runner {
     }
 
     /// Returns why the next change is to be set aside, once one is.
-    async fn deliver_to(&self, sinks: &Sinks, sink: &Sink, courier: &mut Courier<'_>) -> Arc<str> {
+    async fn deliver_to(
+        &self,
+        sinks: &Sinks,
+        sink: &Sink,
+        courier: &mut Courier<'_>,
+    ) -> Result<Arc<str>> {
         let mut is_placed = sink.partition.is_some();
         loop {
             let undelivered = lock(&self.state).journal.undelivered(courier.max_bytes());
             let delivery = match undelivered {
                 Some(Ok(delivery)) => delivery,
-                Some(Err(error)) => return error,
+                Some(Err(error)) => return Ok(error),
                 None => {
                     self.to_deliver.notified().await;
                     continue;
                 }
             };
-            let id = format!("{:08x}-{}", delivery.cluster, sink.id);
+            if !self.may_send_to(sink) {
+                let turn = self.turn.lock().await;
+                let records = lock(&self.state).journal.records_for_sending(sink.address);
+                self.append(sinks, turn, records).await?;
+                continue;
+            }
+            let id = super::id_of(delivery.cluster, sink);
             let sending = async {
                 match is_placed {
                     false if let Err(error) = sinks.place_in_topic(sink).await => {
@@ -416,7 +465,7 @@ impl Runner {
                     self.to_save.notify_one();
                     is_placed = true;
                 }
-                Attempt::Refused(why) => return why.into(),
+                Attempt::Refused(why) => return Ok(why.into()),
                 Attempt::Failed { why, pause } => {
                     self.note_receiver(Some(why));
                     // The topic may have been made again, with fewer partitions.
@@ -425,6 +474,11 @@ impl Runner {
                 }
             }
         }
+    }
+
+    fn may_send_to(&self, sink: &Sink) -> bool {
+        let state = lock(&self.state);
+        state.has_written && state.journal.address == sink.address
     }
 
     /// Waits for `sending`, and says so if that takes long.

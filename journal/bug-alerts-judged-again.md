@@ -1,0 +1,32 @@
+# Alerts were judged by the wrong clock, and by the wrong rule
+
+**Found** by a tester (a model) who played an on-call team, with real Prometheus and Alertmanager.
+
+| How it showed | Cause |
+|---|---|
+| After the clocks had been a day fast for seconds, no alert with a `for` fired for a day. | Timers went by the changes' times, which never fall, against the versions' time, which had. |
+| A row that could last only 8 s passed `for = '30 seconds'` across an outage. | It counted up to the first version without it. |
+| Raising `keep_firing_for` paged again for resolved alerts. Raising `for` resolved a firing one. | Whether an alert fired was a function of its times and the *present* rule. |
+| After 30 s without a gateway, every alert on a rate was resolved and paged again, and a rule for silent hosts paged for all. | `now()` moves on before the senders' backlog arrives. |
+| An alert was resolved when its annotation passed 11 MiB. Two columns without ASCII letters became one annotation. | The row was left out, and names were spelled alike. |
+
+## Fix
+
+An alert is now a small machine that only steps forward, and stores whether it fires. Whatever would change how it is judged first brings it up to the version before.
+
+- Its clock is the running time, which each footstep and each record of a paging sink now has. The trail's uptime was tried on paper: it follows the versions' time, and so stands still for up to two minutes after a correction.
+- A change of the rule is a summary in the journal, with that rule. A journal of format 27 has none. It is replayed under the present rule as before, and its times are then converted by their age, once.
+- A *hold* is a record too. If a view follows the clock, and its sink has not seen the cluster for 5 s, no alert fires or ends for as long as the outage, within 15 to 60 s. A pending timer survives a lull within it. A gap holds alerts in the same way.
+- A huge row's values are cut. Treating it as a failing row would have held all the sink's alerts for as long as it stayed.
+
+The hold is in the journal and not in the pager, because a row that vanishes for a moment would otherwise start its `for` again, and a successor would not know.
+
+**Cost.** After an outage, a real incident on such a view pages up to a minute later, and one that ends within the hold pages nobody. An outage no longer counts towards `for`. Editing a rule writes the view's rows once.
+
+## What remains, and why
+
+- Nothing tells a gateway that senders have caught up, so a backlog that takes longer than the hold still resolves alerts. So does an outage of the sender alone, as it would in Prometheus.
+- **One failing row holds all of a sink's alerts.** A record that fails may fail before it has labels, and would have counted towards any group. So no alert is known to be unaffected, and resolving one could hide an incident. `on_error = 'skip'` says that it may.
+- A pager looks only at the newest version, so an alert that fired and ended while its view lagged pages nobody. With a lag of over 30 s the alert about the sink fires. With less, the alert lasted less than Alertmanager's default `group_wait`.
+
+The machine's tests are in [`alerts_tests.rs`](../crates/cluster/gateway/src/sinks/alerts_tests.rs), which read the journal again after every record. Those with real programs are in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py).
