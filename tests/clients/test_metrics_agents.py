@@ -5,7 +5,7 @@ import math
 import struct
 import time
 from collections.abc import Generator, Iterator, Mapping, Sequence
-from contextlib import closing, contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from pathlib import Path
 from urllib.request import urlopen
 
@@ -13,11 +13,14 @@ import psycopg
 import pyarrow as pa
 import pytest
 
+from support.clocks import Clocks, clocks  # noqa: F401
 from support.harness import Cluster, eventually
 from support.on_call import Collector, NodeExporter, Prometheus, Quiet, dropping_answers, job, listening
 from support.secured import Credentials, SecuredCluster
 
 ODD = 'a "b"\\\n é'
+# An interval ends so many seconds ago.
+DELAY = 9
 PROTOBUF = {"Content-Type": "application/x-protobuf"}
 
 
@@ -92,13 +95,15 @@ def test_rates_and_quantiles_agree_with_prometheus_across_a_reset(cluster: Clust
         cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
     to = {"url": f"{cluster.http_urls[0]}/v1/streams/counted/api/v1/write"}
     with service() as own, Prometheus(tmp_path / "prometheus", {"own": job(own.address)}, remote_write=[to]) as prometheus:
-        eventually(lambda: cluster.sql("SELECT count(*) > 3 FROM counted WHERE name = 'young_total'") == [(True,)])
+        eventually(lambda: cluster.sql(f"SELECT count(*) > 3 + {DELAY} FROM counted WHERE name = 'young_total'") == [(True,)])
         with cluster.connect() as connection, connection.transaction():
             connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
             found = {name: sorted(connection.execute(f"SELECT * FROM {name}")) for name in views}
             for name, query in views.items():
                 assert [it[-1] for it in sorted(connection.execute(query))] == pytest.approx([it[-1] for it in found[name]])
-            [(last, count)] = connection.execute("SELECT max(ts), count(*) FROM counted WHERE name = 'up'")
+            [(last, count)] = connection.execute(
+                f"SELECT max(ts), count(*) FROM counted WHERE name = 'up' AND ts <= current_version_time() - INTERVAL '{DELAY} seconds'"
+            )
 
         def theirs(query: str) -> list[float]:
             rows = prometheus.ask(query, time=last.timestamp() + 0.001)
@@ -134,7 +139,7 @@ def write(cluster: Cluster, stream: str, request: bytes, **options: object) -> t
 def test_a_series_that_spans_the_range_has_just_the_rate_of_prometheus(cluster: Cluster, tmp_path: Path) -> None:
     cluster.sql("CREATE STREAM spanning WITH (metrics = '1 hour')")
     cluster.sql("CREATE MATERIALIZED VIEW spanned AS SELECT value FROM rate(spanning, 'n', INTERVAL '10 minutes')")
-    now = int(time.time())
+    now = int(time.time()) - DELAY
     request = series({b"__name__": b"n"}, *[(now - 15 * (80 - at), 1000 + at % 60 * at) for at in range(81)])
     assert write(cluster, "spanning", request)[0] == 204
     eventually(lambda: cluster.sql("SELECT * FROM spanned"))
@@ -144,8 +149,8 @@ def test_a_series_that_spans_the_range_has_just_the_rate_of_prometheus(cluster: 
         urlopen(f"{prometheus.url}/api/v1/write", pa.compress(request, "snappy", asbytes=True)).close()
         [(value, at)] = cluster.sql("SELECT value, current_version_time() FROM spanned")
         # Only while the last sample is fresh does the series span the range.
-        expected = prometheus.values("rate(n[10m])", time=at.timestamp())
-        assert [value] == pytest.approx(expected, rel=1e-9 if at.timestamp() < now + 15 else 0.1)
+        expected = prometheus.values("rate(n[10m])", time=at.timestamp() - DELAY)
+        assert [value] == pytest.approx(expected, rel=1e-9 if at.timestamp() - DELAY < now + 15 else 0.1)
 
 
 def increases_beside_prometheus(
@@ -168,14 +173,14 @@ def increases_beside_prometheus(
             at = rows[0][2]
             # Every sample is on a whole second, where the two may round the time differently.
             if 1000 < at.microsecond < 999_000:
-                theirs = prometheus.ask("increase(n[5m])", time=at.timestamp())
+                theirs = prometheus.ask("increase(n[5m])", time=at.timestamp() - DELAY)
                 expected = {it["metric"]["case"]: float(it["value"][1]) for it in theirs}
                 assert sorted(expected) == sorted(it[0] for it in rows)
                 yield {case: (value, expected[case]) for case, value, _ in rows}
 
 
 def test_samples_from_a_clock_that_is_ahead_count_when_their_time_comes(cluster: Cluster, tmp_path: Path) -> None:
-    now = int(time.time())
+    now = int(time.time()) - DELAY
     counters = {
         "faster": [(now + at, 5000 + at + max(at, 0) ** 2) for at in range(-600, 590)],
         "reset": [(now + at, 5000 + at if at < 400 else at) for at in range(-600, 590, 15)],
@@ -190,7 +195,7 @@ def test_samples_from_a_clock_that_is_ahead_count_when_their_time_comes(cluster:
 
 
 def test_counters_that_begin_end_or_are_near_zero_differ_by_no_more_than_is_stated(cluster: Cluster, tmp_path: Path) -> None:
-    now, growth = int(time.time()), 10
+    now, growth = int(time.time()) - DELAY, 10
     cases = itertools.product(range(-330, -100, 7), [-60, -20, 500], [0, 3, 8, 1000], [15, 17])
     counters = {
         f"{start} {end} {first} {step}": [(now + at, first + growth * n) for n, at in enumerate(range(start, end, step))]
@@ -344,8 +349,80 @@ def test_a_nan_and_a_bucket_without_a_bound_spoil_nothing(cluster: Cluster) -> N
     cluster.sql("CREATE MATERIALIZED VIEW median AS SELECT * FROM histogram_quantile(spoilt, 'b', INTERVAL '1 hour', 0.5)")
     # A renamed view is reached by its new name.
     cluster.sql("ALTER MATERIALIZED VIEW spoilt RENAME TO renamed")
-    now, counts = time.time(), [0, 5, math.nan, 15, math.inf, 25]
+    now, counts = time.time() - DELAY, [0, 5, math.nan, 15, math.inf, 25]
     bounds = [(b"1e+01", 1), (b"+Inf", 1), (b"slow", 3)]
     request = [series({b"__name__": b"b", b"le": le}, *[(now + at, n * it) for at, it in enumerate(counts)]) for le, n in bounds]
     assert write(cluster, "renamed", b"".join(request))[0] == 204
     cluster.await_rows("SELECT round(value::numeric, 6)::float8 FROM median", [(5,)])
+
+
+def test_samples_that_are_on_their_way_change_no_rate_or_quantile(cluster: Cluster) -> None:
+    """At every version, the last five seconds of one series are missing."""
+    cluster.sql("CREATE STREAM partial WITH (metrics = '1 hour')")
+    now = int(time.time())
+    with cluster.connect() as connection:
+        for bound, missing in [("0.1", 5), ("1e+100", 0), ("+Inf", 0)]:
+            samples = [(now + at, 10**6 + 100 * at) for at in range(-100, 590)]
+            labels = {b"__name__": b"b", b"le": bound.encode(), b"missing": b"%d" % missing}
+            assert write(cluster, "partial", series(labels, *samples))[0] == 204
+        cluster.await_rows("SELECT count(*) FROM partial", [(3 * 690,)])
+        arrived = "WITH arrived AS (SELECT * FROM partial WHERE ts <= now() - (labels ->> 'missing')::int * INTERVAL '1 second')"
+        rates = connection.execute(f"{arrived} SELECT value FROM rate(arrived, 'b', INTERVAL '20 seconds')")
+        assert [it for (it,) in rates] == pytest.approx([100] * 3)
+        quantiles = connection.execute(f"{arrived} SELECT * FROM histogram_quantile(arrived, 'b', INTERVAL '20 seconds', 0.99)")
+        assert [it for (it,) in quantiles] == pytest.approx([0.099])
+
+
+def test_scrapes_that_overtake_one_another_are_no_reset(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM doubled WITH (metrics = '1 hour')")
+    now = int(time.time())
+    # The replica that begins its scrape first gets its answer last.
+    samples = [(now + at + lag, 10**7 + 1000 * at + more) for at in range(-400, 590, 2) for lag, more in [(0, 60), (0.02, 30)]]
+    assert write(cluster, "doubled", series({b"__name__": b"n"}, *samples))[0] == 204
+    cluster.await_rows("SELECT abs(value - 1000) < 20 FROM rate(doubled, 'n', INTERVAL '5 minutes')", [(True,)])
+
+
+def test_an_interval_must_fit_every_window_that_its_samples_come_through(cluster: Cluster) -> None:
+    cluster.sql("""CREATE STREAM brief WITH (metrics = '1 minute'); CREATE TABLE teams (job TEXT, since TIMESTAMPTZ);
+        CREATE VIEW plain AS SELECT * FROM brief WHERE name = 'n';
+        CREATE MATERIALIZED VIEW stored AS SELECT * FROM brief WHERE name = 'n';
+        CREATE VIEW joined AS SELECT stored.* FROM stored JOIN teams ON job = labels ->> 'job'""")
+    for relation in "brief", "plain", "stored", "joined", "named":
+        query = f"WITH named AS (SELECT * FROM plain) SELECT value FROM rate({relation}, 'n', INTERVAL '%d minutes')"
+        assert cluster.sql(query % 1) == []
+        for statement in query % 2, f"CREATE MATERIALIZED VIEW too_long AS {query % 2}":
+            with pytest.raises(psycopg.Error, match='"brief" keeps only'):
+                cluster.sql(statement)
+
+
+def test_an_altered_stream_still_takes_samples(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM altered WITH (metrics = '1 hour')")
+    for count, change in enumerate(["ADD COLUMN note TEXT", "RENAME TO raw"], 1):
+        cluster.sql(f"ALTER STREAM altered_sent {change}")
+        assert write(cluster, "altered", series({b"__name__": b"m"}, (time.time() - count, 1)))[0] == 204
+        cluster.await_rows("SELECT count(*) FROM altered", [(count,)])
+
+
+def test_a_refused_data_point_counts_once(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM points WITH (metrics = '1 hour')")
+    point = b"\x19" + struct.pack("<Q", 10**9) + field(6, struct.pack("<2Q", 1, 1)) + field(7, struct.pack("<d", 1))
+    request = field(1, field(2, field(2, field(1, b"h") + field(9, field(1, point) + b"\x10\x02"))))
+    status, answer = cluster.request("POST", "/v1/streams/points/v1/metrics", request, PROTOBUF)
+    assert status == 200 and answer[2:4] == b"\x08\x01"
+
+
+def test_a_full_gateway_or_one_with_a_wrong_clock_makes_no_sender_drop_a_sample(tmp_path: Path, clocks: Clocks) -> None:  # noqa: F811
+    with Cluster(tmp_path, "--no-restart", "--max-connections", 20, workers=3) as cluster:
+        cluster.sql("CREATE STREAM samples WITH (metrics = '1 hour')")
+        request = series({b"__name__": b"m"}, (time.time(), 1))
+        with ExitStack() as dashboards:
+            with pytest.raises(psycopg.OperationalError):
+                for _ in range(100):
+                    dashboards.enter_context(cluster.connect())
+            # A connection that was only just closed may still have had a place.
+            assert write(cluster, "samples", request)[0] in (204, 503)
+        for seconds in 7200, -7200:
+            clocks.shift(time_of_day=seconds)
+            clocks.restart(cluster, "gateway-0")
+            cluster.await_rows("SELECT count(*) < 2 FROM samples", [(True,)])
+            assert eventually(lambda: (status := write(cluster, "samples", request)[0]) != 503 and status) == 204

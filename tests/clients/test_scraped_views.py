@@ -89,3 +89,20 @@ def test_a_scrape_needs_a_reader_and_gets_no_stale_values(tmp_path: Path, lost: 
         for node in cluster.nodes(lost):
             cluster.kill(node["id"])
         eventually(lambda: cluster.request("GET", "/metrics/v", headers={"X-Prometheus-Scrape-Timeout-Seconds": "1"})[0] == 503)
+
+
+@pytest.mark.parametrize(
+    ("name", "kind", "ending"),
+    [
+        ("top", "INT", "1, 2 ORDER BY cpu DESC LIMIT 10"),
+        ("clock", "INT", "1, 2 HAVING max(at) > now() - INTERVAL '1 hour'"),
+        ("subquery", "INT", "1, 2 HAVING avg(cpu) > (SELECT min(cpu) / 2 FROM subquery_usage)"),
+        ("rolled", "INT", "team, ROLLUP (rack) HAVING rack > 0"),
+        ("doubles", "DOUBLE PRECISION", "1, 2"),
+    ],
+)
+def test_a_grouping_column_is_a_label_however_the_view_is_compiled(cluster: Cluster, name: str, kind: str, ending: str) -> None:
+    cluster.sql(f"""CREATE STREAM {name}_usage (team TEXT, rack {kind}, cpu DOUBLE PRECISION, at TIMESTAMPTZ);
+        CREATE MATERIALIZED VIEW {name} AS SELECT team, rack, avg(cpu) AS cpu FROM {name}_usage GROUP BY {ending}""")
+    cluster.sql(f"INSERT INTO {name}_usage VALUES ('a', 7, 1, now()), ('a', 9, 1, now())")
+    assert samples(cluster, name) == {f'{name}_cpu{{team="a",rack="{rack}"}} 1' for rack in (7, 9)}

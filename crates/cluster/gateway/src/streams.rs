@@ -7,6 +7,7 @@
 //! matters most during a fault, so a part that cannot be fetched is reported as unknown.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -89,6 +90,15 @@ impl From<SourceState> for &str {
 }
 
 impl Client {
+    /// The earliest and the latest that the time of day may be, in microseconds since 1970. This gateway's clock may
+    /// be wrong, the versions' time may be old, and a jump of it may be undone.
+    pub fn possible_times(&self) -> RangeInclusive<i64> {
+        let (state, own) = (self.0.control.state(), self.0.endpoint.host().wall_micros());
+        let in_doubt: i64 = state.time.jumps.iter().map(|it| it.length_micros).sum();
+        let agreed = state.next_time_micros();
+        own.min(agreed.saturating_sub(in_doubt))..=own.max(agreed)
+    }
+
     /// Has every CREATE STREAM that names a topic pass `check` before it is logged. Only the first
     /// call has effect.
     pub fn check_topics_with(

@@ -86,8 +86,14 @@ pub async fn serve(
         if let Err(rejection) =
             (hosts.check(&request).and(admitted)).and_then(|()| check_open(&client, &request))
         {
+            let protocol = ingest::samples::Protocol::of(&request);
             let (head, body) = request.into_parts();
-            let refusal = async move { Ok(guard::refuse(rejection, &head.headers, body).await) };
+            let refusal = async move {
+                Ok(match protocol {
+                    Some(protocol) => protocol.refuse(rejection, &head.headers, body).await,
+                    None => guard::refuse(rejection, &head.headers, body).await,
+                })
+            };
             refusal.boxed().right_future()
         } else if ingest::is_wanted_by(&request) {
             ingest.clone().post(request).map(Ok).left_future()

@@ -1,9 +1,10 @@
 //! Single reads with no session, for the HTTP side.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_gateway::Client;
-use skewproof_query::{Column, Row, SqlError};
+use skewproof_query::{Catalog, Column, Row, SqlError, View};
 use skewproof_sql::ast;
 use tokio::sync::OnceCell;
 
@@ -66,6 +67,21 @@ impl Queries {
         Ok(Answer(table))
     }
 
+    /// The places of the columns by which the statement of `view` groups.
+    pub async fn grouping_columns(
+        &self,
+        catalog: Arc<Catalog>,
+        view: Arc<View>,
+    ) -> Result<Vec<usize>, SqlError> {
+        let binding = async move { skewproof_sql::grouping_columns(&catalog, &view) };
+        self.engine().await?.apart(binding).await
+    }
+
+    async fn engine(&self) -> Result<&Engine, SqlError> {
+        let engine = self.engine.get_or_try_init(async || Engine::start()).await;
+        engine.map_err(|error| SqlError::new("58000", error.to_string()))
+    }
+
     async fn table(
         &self,
         sql: &str,
@@ -76,10 +92,7 @@ impl Queries {
         match <[Command; 1]>::try_from(Command::parse(sql)?) {
             Ok([Command::Select(mut query, _)]) => {
                 limit(&mut query, most_rows);
-                let engine = self.engine.get_or_try_init(async || Engine::start());
-                let engine = engine
-                    .await
-                    .map_err(|error| SqlError::new("58000", error.to_string()))?;
+                let engine = self.engine().await?;
                 let reading = Reading::of_statement(&self.client);
                 let mut settings = Settings::default();
                 settings.reads_records = reads_records;

@@ -81,7 +81,7 @@ pub enum Semantics {
 impl View {
     /// Raise it, once between two releases, when any text is compiled differently. Gateways then replace
     /// the stored views that this concerns.
-    pub const EDITION: u8 = 1;
+    pub const EDITION: u8 = 2;
 
     /// Whether an earlier release compiled it from a statement.
     pub fn is_earlier(&self) -> bool {

@@ -11,6 +11,7 @@ mod definition;
 mod dialect;
 
 mod generic;
+mod grouping;
 mod kept;
 mod limits;
 mod lower;
@@ -40,6 +41,7 @@ pub use catalog::{
 pub use compile::Written;
 pub use declarations::restore_declarations;
 pub use generic::{Filling, plan_with_slots};
+pub use grouping::grouping_columns;
 pub use kept::{KeptAggregate, KeptSelection, LeadingRows, with_rounded_bounds};
 pub use parameters::Parameters;
 pub use read::{parameter_types, plan_read, plan_selection};

@@ -2,25 +2,33 @@
 //!
 //! Each is only a short way to write ordinary statements and subqueries. `docs/using/metrics.md` describes them.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
 
 use crate::bind::Binder;
+use crate::plan::{Environment, Plan, Relation, Source};
 use crate::syntax::quoted;
-use crate::{SqlError, Type, Value, View, syntax, tokens};
+use crate::{SqlError, Stream, Type, Value, View, syntax, tokens};
 
 /// The view of samples drops old ones in this many steps for each window.
 const STEPS: i64 = 12;
-/// A bucket whose `le` is not such a number is ignored, as in Prometheus.
-const BOUND: &str =
-    "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9]{1,40})([eE][+-]?[0-9]{1,2})?)$";
+/// An interval ends this long before now, since later samples may be on their way. By default Prometheus keeps
+/// one for up to 5 s, and its time is that at which its scrape began.
+const DELAY_SECONDS: i64 = 9;
+/// An interval of this length may take all of a window, although the delay then puts its start just outside.
+const LONG_SECONDS: i64 = 60 * DELAY_SECONDS;
+/// A bucket whose `le` is not such a number is ignored, as in Prometheus. None of these is too large for a double.
+const BOUND: &str = "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9]{1,40})([eE][+-]?[0-9]{1,2})?\
+    |[0-9]{1,200}[0-9]{0,108}|0[.][0-9]{1,200}[0-9]{0,107}|[0-9]([.][0-9]{0,20})?[eE][+-]?([12][0-9][0-9]|30[0-7])|1([.]([0-6][0-9]*|7([0-8][0-9]*)?|7976931348623157))?[eE][+]?308)$";
 
 /// The statements for a view of samples that keeps `micros`, and for the stream that it reads, which comes first.
 /// They say IF NOT EXISTS so that a dump of every definition can be run again.
 pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
     let sent = format!("{name}_sent");
     let (view, stream, step) = (quoted(name), quoted(&sent), micros / STEPS);
+    let window = micros / 1_000_000;
     let create_stream = format!(
         "CREATE STREAM IF NOT EXISTS {stream} (ts TIMESTAMPTZ NOT NULL, name TEXT NOT NULL, labels TEXT NOT NULL, \
          value DOUBLE PRECISION) WITH (retention = '{} seconds')",
@@ -31,7 +39,12 @@ pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
          FROM {stream} WHERE ts >= date_bin('{} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{} seconds' \
          GROUP BY ts, name, {stream}.labels",
         (step / 1_000_000).max(1),
-        micros / 1_000_000
+        window
+            + if window < LONG_SECONDS {
+                DELAY_SECONDS
+            } else {
+                0
+            }
     );
     [(sent, create_stream), (name.into(), create_view)]
 }
@@ -59,12 +72,8 @@ pub(crate) fn window(
     }
 }
 
-/// The subquery that `factor` stands for, if it is one of these functions. It may read no further back than
-/// the view that `view_of` finds for its relation's name.
-pub(crate) fn as_subquery(
-    factor: &TableFactor,
-    view_of: impl FnOnce(&ast::Ident) -> Option<Arc<View>>,
-) -> Result<Option<TableFactor>, SqlError> {
+/// The subquery that `factor` stands for, if it is one of these functions, and its interval in seconds.
+pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<(TableFactor, f64)>, SqlError> {
     let TableFactor::Table {
         name,
         args: Some(args),
@@ -109,7 +118,6 @@ pub(crate) fn as_subquery(
         Value::Interval(it) if it.months == 0 && it.span() > 0 => it.span() as f64 / 1e6,
         _ => return Err(misused()),
     };
-    check_window(samples, seconds, view_of)?;
     let metric = text(metric)?;
     let growth = |divisor| growth(samples, &metric, seconds, divisor);
     let sql = match (function.as_str(), rest) {
@@ -136,34 +144,43 @@ pub(crate) fn as_subquery(
         columns: Vec::new(),
         at: None,
     };
-    Ok(Some(TableFactor::Derived {
+    let subquery = TableFactor::Derived {
         lateral: false,
         subquery: Box::new(tokens::query(&sql)?),
         alias: Some(alias.clone().unwrap_or(own)),
         sample: None,
-    }))
+    };
+    Ok(Some((subquery, seconds)))
 }
 
-/// Refuses an interval that is longer than `samples` keeps, since the result would silently be too low.
-fn check_window(
-    samples: &ast::Expr,
+/// Refuses an interval of `seconds` if the views that `plan` reads keep less, since the result would silently be too low.
+pub(crate) fn check_window(
+    plan: &Plan,
     seconds: f64,
-    view_of: impl FnOnce(&ast::Ident) -> Option<Arc<View>>,
+    environment: &dyn Environment,
 ) -> Result<(), SqlError> {
-    let view = match samples {
-        ast::Expr::CompoundIdentifier(parts) => parts.last().and_then(view_of),
-        ast::Expr::Identifier(name) => view_of(name),
+    let views = plan.nodes().filter_map(|node| match node {
+        Plan::Scan {
+            source: Source::View(rows),
+            ..
+        } => Some(rows.view.clone()),
         _ => None,
+    });
+    let needed = match seconds < LONG_SECONDS as f64 {
+        true => seconds + DELAY_SECONDS as f64,
+        false => seconds,
     };
-    let Some(view) = view else {
-        return Ok(());
+    let mut windows = Windows {
+        environment,
+        known: BTreeMap::new(),
     };
-    let windows = view.ranges.iter().map(|it| -it.shift as f64 / 1e6);
-    match windows.reduce(f64::max).filter(|it| *it < seconds) {
-        Some(window) => {
+    match windows
+        .longest(views.collect())
+        .filter(|(_, window)| *window < needed)
+    {
+        Some((name, window)) => {
             let why = format!(
-                "\"{}\" keeps only {window} seconds, and the interval is {seconds}",
-                view.name
+                "\"{name}\" keeps only {window} seconds, and the interval is {seconds}, ending {DELAY_SECONDS} seconds ago"
             );
             Err(SqlError::new("22023", why))
         }
@@ -171,27 +188,83 @@ fn check_window(
     }
 }
 
+/// The name of a view that has a range, and how many seconds that keeps.
+type Window = (String, f64);
+
+/// Finds how far back views reach.
+struct Windows<'a> {
+    environment: &'a dyn Environment,
+    /// By the views' ids.
+    known: BTreeMap<u64, Option<Window>>,
+}
+
+impl Windows<'_> {
+    /// That of those `views` which may have the samples' times. Others are only joined with them.
+    fn longest(&mut self, mut views: Vec<Arc<View>>) -> Option<Window> {
+        let likeness = |view: &Arc<View>| {
+            let times = view.columns.iter().filter(|it| it.ty.is_timestamp());
+            times.map(|it| it.name == "ts").max()
+        };
+        let best = views.iter().map(likeness).max()?;
+        views.retain(|it| best.is_some() && likeness(it) == best);
+        let windows: Option<Vec<_>> = views.iter().map(|it| self.of(it)).collect();
+        windows?.into_iter().max_by(|a, b| a.1.total_cmp(&b.1))
+    }
+
+    fn of(&mut self, view: &View) -> Option<Window> {
+        if let Some(known) = self.known.get(&view.id) {
+            return known.clone();
+        }
+        let own = (view.ranges.iter().map(|it| -it.shift as f64 / 1e6)).reduce(f64::max);
+        let source = |name| match self.environment.relation(Some("public"), name) {
+            Ok(Some(Relation::View(view))) => Some(view),
+            _ => None,
+        };
+        // A stream that has times of its own may be where the samples are.
+        let has_times =
+            |it: &Stream| it.table.is_none() && it.columns.iter().any(|it| it.name == "ts");
+        let sources = view
+            .streams()
+            .filter(|_| !view.logged_streams().any(has_times));
+        let sources = sources
+            .filter(|it| it.view().is_some())
+            .filter_map(|it| source(&it.name));
+        let inherited = self.longest(sources.collect());
+        let windows = own
+            .map(|it| (view.name.clone(), it))
+            .into_iter()
+            .chain(inherited);
+        let window = windows.min_by(|a, b| a.1.total_cmp(&b.1));
+        self.known.insert(view.id, window.clone());
+        window
+    }
+}
+
 fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// Each counter's labels, and its growth in the last `seconds` over `divisor`. A fall is a reset to zero.
+/// Each counter's labels, and its growth in the `seconds` up to [`DELAY_SECONDS`] ago over `divisor`.
+///
+/// A fall is a reset to zero, unless over half is left within a second. That is two senders' scrapes, which have
+/// overtaken one another.
 ///
 /// As in Prometheus, the growth between the first and the last sample is stretched over the whole range if they lie
 /// near its ends, and otherwise by one interval, but never back to below zero. A view cannot compute with the clock,
 /// so the two ends get equal shares.
 ///
-/// The steps to samples from the future are taken out again, which is exact, as all sums are. That costs less than
-/// `ts <= now()`, which would keep every sample twice more.
+/// The steps to later samples are taken out again, which is exact, as all sums are. That costs less than
+/// an upper bound, which would keep every sample twice more.
 fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> String {
-    let metric = literal(metric);
+    let (metric, start) = (literal(metric), seconds + DELAY_SECONDS as f64);
     format!(
         "WITH pairs AS (SELECT series, ts, CASE WHEN earlier_ts IS NULL THEN value END AS first, \
                  extract(epoch FROM ts - earlier_ts)::float8 AS sampled, \
-                 CASE WHEN value < earlier THEN value ELSE value - earlier END AS growth \
+                 CASE WHEN value < earlier AND (value <= earlier / 2 OR ts >= earlier_ts + INTERVAL '0.9 seconds') \
+                     THEN value ELSE value - earlier END AS growth \
              FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
                  FROM (SELECT labels::text AS series, ts, value FROM {samples} \
-                     WHERE name = {metric} AND abs(value) < 'Infinity' AND ts > now() - INTERVAL '{seconds} seconds') AS recent \
+                     WHERE name = {metric} AND abs(value) < 'Infinity' AND ts > now() - INTERVAL '{start} seconds') AS recent \
                  WINDOW w AS (PARTITION BY series ORDER BY ts)) AS lagged \
              WHERE earlier_ts IS NULL OR earlier_ts < ts) \
          SELECT series::jsonb AS labels, (growth + margin + CASE WHEN first >= 0 AND first < margin THEN first ELSE margin END) \
@@ -200,7 +273,7 @@ fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> Stri
                  THEN {seconds}::float8 / sampled - 1 ELSE 1::float8 / steps END AS margin \
              FROM (SELECT series, min(first) AS first, sum(steps) AS steps, sum(sampled) AS sampled, sum(growth) AS growth \
                  FROM (SELECT series, first, CASE WHEN first IS NULL THEN 1 END AS steps, sampled, growth FROM pairs \
-                     UNION ALL SELECT series, NULL, -1, -sampled, -growth FROM pairs WHERE first IS NULL AND ts > now()) AS signed \
+                     UNION ALL SELECT series, NULL, -1, -sampled, -growth FROM pairs WHERE first IS NULL AND ts > now() - INTERVAL '{DELAY_SECONDS} seconds') AS signed \
                  GROUP BY series HAVING sum(steps) > 0) AS counters) AS stretched"
     )
 }

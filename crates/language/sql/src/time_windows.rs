@@ -15,7 +15,7 @@ const MAX_WINDOWS_OF_A_ROW: i128 = 64;
 
 /// The subquery that `factor` stands for, if it is one of these functions or of those for [metrics](crate::metrics).
 pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<TableFactor>, SqlError> {
-    let of_metrics = crate::metrics::as_subquery(factor, |_| None)?;
+    let of_metrics = crate::metrics::as_subquery(factor)?.map(|(it, _)| it);
     Ok(of_metrics.or(as_subquery_of_dates(factor, |_, _| Ok(false))?))
 }
 

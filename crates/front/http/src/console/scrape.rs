@@ -63,7 +63,13 @@ pub async fn get(
             view.name.replace('"', "\"\"")
         );
         let answer = queries.run(&sql, MAX_ROWS + 1, &user, false).await?;
-        Ok::<_, SqlError>((answer, keys(&catalog, &view), view))
+        let mut keys = keys(&catalog, &view);
+        // A view that ranks or filters its groups is compiled to several. An earlier release's text may no longer bind.
+        if view.table().is_none() {
+            let written = queries.grouping_columns(catalog, view.clone()).await;
+            keys.extend(written.unwrap_or_default());
+        }
+        Ok::<_, SqlError>((answer, keys, view))
     };
     let patience = patience(&headers);
     let (answer, keys, view) = tokio::time::timeout(patience, read).await.map_err(|_| {
@@ -85,7 +91,7 @@ fn patience(headers: &HeaderMap) -> Duration {
     timeout.unwrap_or(USUAL_TIMEOUT).mul_f64(0.9)
 }
 
-/// The places of a table's primary key, or of the columns by which a view groups.
+/// The places of a table's primary key, or of the columns by which a compiled view groups.
 fn keys(catalog: &Catalog, view: &View) -> Vec<usize> {
     if let Some(table) = catalog.stream(&view.name).and_then(|it| it.table.as_ref()) {
         return table.key.clone();

@@ -146,6 +146,17 @@ impl Batches {
         Ok(())
     }
 
+    /// Has `add` add the samples of one data point, which count once if any are refused.
+    pub fn add_point(
+        &mut self,
+        add: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let earlier = self.outcome.refused;
+        add(self)?;
+        self.outcome.refused = self.outcome.refused.min(earlier + 1);
+        Ok(())
+    }
+
     /// Counts a sample of the present series as refused.
     pub fn refuse(&mut self, why: &str) -> Result<(), Rejection> {
         let (name, labels) = &self.series;

@@ -10,19 +10,18 @@ mod wire;
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
 
-use arrow::array::RecordBatch;
+use arrow::array::{RecordBatch, new_null_array};
 use axum::body::Body;
 use axum::extract::Request;
 use axum::http::request::Parts;
-use axum::http::{Method, StatusCode, header};
+use axum::http::{HeaderMap, Method, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use percent_encoding::percent_decode_str;
 use prost::encoding::{bytes, int64, string};
-use skewproof_gateway::Via;
+use skewproof_gateway::{Client, Via};
 use skewproof_input::Records;
-use skewproof_query::{Catalog, Stream, Type};
+use skewproof_query::{Stream, Type};
 use skewproof_security::{Action, User};
 
 use self::batches::{Batches, Samples};
@@ -34,6 +33,7 @@ const PROTOBUF: &str = "application/x-protobuf";
 /// What `CREATE STREAM ... WITH (metrics = ...)` adds to the name of the view, for that of the stream.
 const SENT: &str = "_sent";
 const COLUMNS: [Type; 4] = [Type::TimestampTz, Type::Text, Type::Text, Type::Double];
+const COLUMN_NAMES: [&str; 4] = ["ts", "name", "labels", "value"];
 /// As in Prometheus.
 const MAX_AHEAD_MICROS: i64 = 600_000_000;
 
@@ -97,22 +97,32 @@ impl Protocol {
         }
     }
 
+    /// Refuses a request whose body has not been read.
+    pub async fn refuse(self, why: Rejection, headers: &HeaderMap, body: Body) -> Response {
+        guard::refuse(why.clone(), headers, body).await;
+        self.answer(Err(why))
+    }
+
     /// The answer, given how many samples were refused and why the first was.
     fn answer(self, outcome: Result<(u64, Option<String>), Rejection>) -> Response {
         let mut message = Vec::new();
+        // By default Prometheus drops what gets any 4xx, and the Collector all but 429, 502, 503 and 504.
+        let outcome = outcome.map_err(|mut it| {
+            let is_dropped =
+                it.status == StatusCode::TOO_MANY_REQUESTS && self == Self::RemoteWrite;
+            if is_dropped || it.status == StatusCode::REQUEST_TIMEOUT || it.status.is_server_error()
+            {
+                it.status = StatusCode::SERVICE_UNAVAILABLE;
+            }
+            it
+        });
         let head = match (self, outcome) {
             (Self::RemoteWrite, Ok((_, None))) => return StatusCode::NO_CONTENT.into_response(),
             (Self::RemoteWrite, Ok((count, Some(why)))) => {
                 return Rejection::invalid(format!("all samples are saved but {count}: {why}"))
                     .into_response();
             }
-            (Self::RemoteWrite, Err(mut rejection)) => {
-                // By default, Prometheus drops what gets a 429.
-                if rejection.status == StatusCode::TOO_MANY_REQUESTS {
-                    rejection.status = StatusCode::SERVICE_UNAVAILABLE;
-                }
-                return rejection.into_response();
-            }
+            (Self::RemoteWrite, Err(rejection)) => return rejection.into_response(),
             (Self::Otlp, Ok((count, why))) => {
                 if let Some(why) = why {
                     let mut partial_success = Vec::new();
@@ -137,27 +147,33 @@ impl Protocol {
     }
 }
 
-/// The stream behind the view of samples with this name, and the times that the view would keep.
-fn target(catalog: &Catalog, name: &str) -> Option<(Arc<Stream>, RangeInclusive<i64>)> {
+/// The stream behind the view of samples with this name, and the times that the view may keep.
+fn target(client: &Client, name: &str) -> Option<(Arc<Stream>, RangeInclusive<i64>)> {
+    let catalog = client.catalog();
     let view = catalog
         .view(name)
         .or_else(|| catalog.view(&name.to_lowercase()))?;
-    // The view may have been renamed.
-    let sent = view.streams().next().filter(|it| it.name.ends_with(SENT))?;
+    // Either may have been renamed, and the stream may have gained columns.
+    let has_names = (view.visible_columns().iter().map(|it| &it.name)).eq(COLUMN_NAMES);
+    let sent = (view.streams().next()).filter(|it| has_names || it.name.ends_with(SENT))?;
     let stream = catalog.stream(&sent.name)?;
-    let now = SystemTime::now()
-        .duration_since(UNIX_EPOCH)
-        .ok()?
-        .as_micros() as i64;
+    let (own, added) = stream.columns.split_at_checked(COLUMNS.len())?;
+    let fits = stream.table.is_none()
+        && stream.topic.is_none()
+        && own.iter().map(|it| it.ty).eq(COLUMNS)
+        && added.iter().all(|it| it.nullable);
+    let (earliest, latest) = client.possible_times().into_inner();
     let oldest = view
         .ranges
         .iter()
-        .map(|it| now.saturating_add(it.shift))
+        .map(|it| earliest.saturating_add(it.shift))
         .max();
-    let fits = stream.table.is_none()
-        && stream.topic.is_none()
-        && stream.columns.iter().map(|it| it.ty).eq(COLUMNS);
-    fits.then(|| (stream.clone(), oldest.unwrap_or(0)..=now + MAX_AHEAD_MICROS))
+    fits.then(|| {
+        (
+            stream.clone(),
+            oldest.unwrap_or(0)..=latest + MAX_AHEAD_MICROS,
+        )
+    })
 }
 
 impl Ingest {
@@ -166,10 +182,7 @@ impl Ingest {
         let (parts, body) = request.into_parts();
         match self.admit_samples(&parts) {
             Ok(sender) => protocol.answer(self.save_samples(protocol, sender, &parts, body).await),
-            Err(why) => {
-                guard::refuse(why.clone(), &parts.headers, body).await;
-                protocol.answer(Err(why))
-            }
+            Err(why) => protocol.refuse(why, &parts.headers, body).await,
         }
     }
 
@@ -178,7 +191,7 @@ impl Ingest {
         let name = percent_decode_str(name).decode_utf8_lossy();
         let identify = |users| guard::identify(users, &parts.headers);
         let user = self.users.as_ref().map(identify).transpose()?;
-        let known = target(&self.client.catalog(), &name).map(|(it, _)| it.name.clone());
+        let known = target(&self.client, &name).map(|(it, _)| it.name.clone());
         check_right(user.as_deref(), &known.unwrap_or(format!("{name}{SENT}")))?;
         Ok(Sender {
             name: name.into_owned(),
@@ -199,7 +212,7 @@ impl Ingest {
         self.check_token(user.as_ref())?;
         let compression = protocol.compression(parts)?;
         self.client.confirm_names(0).await?;
-        let (stream, window) = target(&self.client.catalog(), &name).ok_or_else(|| {
+        let (stream, window) = target(&self.client, &name).ok_or_else(|| {
             let error =
                 format!("\"{name}\" was not made by CREATE STREAM ... WITH (metrics = '1 hour')");
             Rejection::new(StatusCode::NOT_FOUND, error)
@@ -235,7 +248,9 @@ impl Ingest {
             why,
         } = decoded?;
         body.room.set(body.bytes.len() + bytes).map_err(no_room)?;
-        for columns in batches {
+        for mut columns in batches {
+            let (added, count) = (&stream.columns[COLUMNS.len()..], columns[0].len());
+            columns.extend(added.iter().map(|it| new_null_array(&it.ty.arrow(), count)));
             let records = Records {
                 stream: stream.id,
                 producer: self.client.unnumbered_producer(),

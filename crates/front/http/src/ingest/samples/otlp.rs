@@ -153,7 +153,7 @@ fn add_metric<'a>(
                 _ if is_delta => {
                     into.refuse("has delta temporality, which cannot be stored: make it cumulative")
                 }
-                _ => Point::read(point, kind)?.add(kind, name, labels, into),
+                _ => into.add_point(|into| Point::read(point, kind)?.add(kind, name, labels, into)),
             }
         })
     })

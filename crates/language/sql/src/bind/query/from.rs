@@ -154,14 +154,7 @@ impl Planner<'_> {
             let time = crate::bind::Binder::new(&scope).scalar(time);
             Ok(time.is_ok_and(|it| it.ty() == crate::Type::Date))
         })?;
-        let of_metrics = crate::metrics::as_subquery(factor, |written| {
-            let name = syntax::name(written);
-            let is_hidden = self.with.iter().any(|it| it.name == name);
-            match self.environment.relation(Some("public"), &name) {
-                Ok(Some(Relation::View(view))) if !is_hidden => Some(view),
-                _ => None,
-            }
-        })?;
+        let (of_metrics, seconds) = crate::metrics::as_subquery(factor)?.unzip();
         match windows.or(of_metrics).as_ref().unwrap_or(factor) {
             TableFactor::Table {
                 name,
@@ -181,6 +174,9 @@ impl Planner<'_> {
                     true => self.laterally(preceding, |planner| planner.query(subquery))?,
                     false => self.query(subquery)?,
                 };
+                if let Some(seconds) = seconds {
+                    crate::metrics::check_window(&bound.plan, seconds, self.environment)?;
+                }
                 // A subquery without an alias gets a name that no identifier has.
                 let name = format!("\0{}", self.relations);
                 self.derived(bound, first_column, name, alias.as_ref())
