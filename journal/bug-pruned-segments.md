@@ -11,6 +11,13 @@ An old version or a [shadow](steps-ahead-of-time.md) can need one for longer, an
 | A disk that takes no segment | No, in 80 s with six shadows |
 | That disk, and that transaction | Yes |
 
-**What it costs.** The transaction fails, and the worker's views wait for a recovery. No answer is wrong, since the newest version's segments are all in the store.
+**What it cost.** The transaction failed, and the worker's views waited for a recovery. No answer was wrong, since the newest version's segments are all in the store.
 
-**What would mend it.** A worker could name the segments that it holds only in the store, so that pruning spares them. Or it could give up just the old version. Neither was built.
+**A sound disk too.** A tester (a model) showed the same after a recovery from a slow store. The store deleted segments that only an open transaction needed, before the worker had copied them.
+
+**The fix.** A manifest goes on listing a segment for as long as the worker holds it and its disk lacks it, even if no page refers to it. The janitor and backups go by manifests, so neither had to change.
+Keeping the whole checkpoint that a cell was attached from would not have helped a full disk.
+
+**The test.** [`test_old_segments.py`](../tests/storage/test_old_segments.py), which was an expected failure.
+
+**The cost.** The store keeps those segments until the old version is let go, and the next checkpoint after that.

@@ -2,6 +2,7 @@
 
 import random
 import shutil
+import signal
 from collections import Counter
 from pathlib import Path
 
@@ -124,6 +125,23 @@ def test_a_worker_that_returns_is_given_a_cell_by_attaching_it(tmp_path):
         eventually(has_moved_back)
         assert list(folder_of(cluster.node("worker-0")).glob("**/segments-*"))
         peaks.check_after_late_records()
+
+
+def test_a_planned_stop_that_meets_damaged_segments_evicts_nobody(tmp_path):
+    with Cluster(tmp_path, "--memory-limit-mib", 6, "--checkpoint-interval-ms", 3000, "--no-restart", workers=2) as cluster:
+        peaks = Peaks(cluster, 200_000)
+        cluster.await_rows("SELECT count(*) FROM skewproof.workers WHERE frozen_bytes > 0", [(2,)])
+        peaks.await_checkpoints(2)
+        own = b"".join(content(path) or b"" for path in folder_of(cluster.node("worker-0")).glob("**/segments-*"))
+        middles = {path: (data := content(path) or b"")[len(data) // 2 :][:1000] for path in objects(tmp_path / "checkpoints")}
+        damaged = [path for path, middle in middles.items() if len(middle) == 1000 and any(middle) and middle in own]
+        assert damaged
+        for path in damaged:
+            for shard in path.parent.glob(f"{path.stem}.*"):
+                shard.write_bytes((content(shard) or b"").replace(middles[path][:100], bytes(100))[:-1])
+        cluster.kill("worker-0", signal.SIGTERM)
+        peaks.check_after_late_records()
+        assert "lost a segment" not in worker_output(cluster)
 
 
 def test_an_attached_cell_does_not_write_its_segments_again(tmp_path):

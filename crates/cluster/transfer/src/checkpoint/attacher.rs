@@ -21,7 +21,7 @@ use tokio::time::Instant;
 
 use crate::checkpoint::reading::{Fetch, Piece};
 use crate::checkpoint::restorer::{Recipients, fetches_of, text};
-use crate::shelf::Segment;
+use crate::shelf::{Segment, Trial};
 use crate::{Attached, Base, Manifest, Restorer, WorkerShelf};
 
 /// Frozen rows thaw in order to be shed. A cell is joined again instead if they are more than this many, or more
@@ -35,10 +35,15 @@ pub(super) struct Assembly {
     segments: BTreeMap<u64, (Arc<Segment>, Extent)>,
     shelf: Arc<WorkerShelf>,
     store: Store,
+    trial: Trial,
 }
 
 impl Assembly {
-    pub fn new(restorer: &Restorer, Attached { shelf, .. }: &Attached, time_micros: i64) -> Self {
+    pub fn new(
+        restorer: &Restorer,
+        Attached { shelf, trial, .. }: &Attached,
+        time_micros: i64,
+    ) -> Self {
         Self {
             cell: Attaching::new(
                 Cell::new(restorer.program.clone()),
@@ -48,6 +53,7 @@ impl Assembly {
             segments: BTreeMap::new(),
             shelf: shelf.clone(),
             store: restorer.blobs.store(),
+            trial: trial.clone(),
         }
     }
 
@@ -61,8 +67,12 @@ impl Assembly {
             return Ok(false);
         };
         let address = manifest.segment(number)?;
-        let (segment, _) = (self.segments.entry(number))
-            .or_insert_with(|| (self.shelf.saved(self.store.clone(), address), address));
+        let (segment, _) = (self.segments.entry(number)).or_insert_with(|| {
+            (
+                self.shelf.saved(self.store.clone(), address, &self.trial),
+                address,
+            )
+        });
         self.cell
             .add_frozen(*name, segment.clone(), bytes)
             .map_err(text)?;
@@ -88,17 +98,12 @@ impl Restorer {
                 Ok((cell, segments)) => {
                     let (frozen, took) = (cell.frozen_size(), started.elapsed());
                     tracing::info!(%view, version, frozen.rows, ?took, "attached a cell");
-                    let saved =
-                        BTreeMap::from_iter(segments.iter().map(|(it, at)| (it.number, *at)));
-                    self.blobs.pack_usage().adopt(saved.values());
-                    hand_over(cell, Some(Base::of_segments(version, address, saved)));
+                    (self.blobs.pack_usage()).adopt(segments.iter().map(|(_, at)| at));
+                    hand_over(cell, Some(Base::of_segments(version, address, &segments)));
                     // A cell that is only moved must not come to depend on the store.
                     if !build.is_recovery {
                         self.state_sender.wait_for(index).await;
-                        build
-                            .shelf
-                            .copy_all(segments.into_iter().map(|it| it.0))
-                            .await;
+                        build.shelf.copy_all(segments, &self.blobs).await?;
                     }
                 }
                 // If the reason is damage that the inputs share, they will meet it again.
@@ -114,7 +119,7 @@ impl Restorer {
             self.state_sender.wait_for(index).await;
             Ok(())
         };
-        let attached = attaching.await;
+        let attached = build.trial.run(attaching).await;
         self.conclude(version, attached).await
     }
 

@@ -14,6 +14,7 @@ use skewproof_join::{MovedKeys, Program, join_graph};
 use crate::checkpoint::attacher::Assembly;
 use crate::checkpoint::reading::Fetch;
 use crate::checkpoint::restorer::{Owned, Recipients, text};
+use crate::shelf::Trial;
 use crate::{Manifest, Restorer, WorkerShelf};
 
 /// What a build's other sources must know of the cells that it attaches.
@@ -28,6 +29,8 @@ pub struct Attached {
     /// Otherwise the old cells go on serving until the build ends.
     pub(super) is_recovery: bool,
     pub(super) shelf: Arc<WorkerShelf>,
+    /// For the segments that one source opens.
+    pub(super) trial: Trial,
 }
 
 impl Attached {
@@ -43,6 +46,7 @@ impl Attached {
             time_micros: build.time_micros,
             is_recovery: build.takeovers.is_some(),
             shelf: shelf.clone(),
+            trial: Trial::default(),
         })
     }
 

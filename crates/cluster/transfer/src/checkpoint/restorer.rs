@@ -71,7 +71,9 @@ impl Restorer {
         manifests: Vec<(Extent, Vec<usize>)>,
     ) -> Outcome {
         let started = Instant::now();
-        let carried = self.carry_all(attached, manifests).await;
+        let trial = attached.as_ref().map(|it| it.trial.clone());
+        let carrying = self.carry_all(attached, manifests);
+        let carried = trial.unwrap_or_default().run(carrying).await;
         let (view, took) = (&self.program.view().name, started.elapsed());
         tracing::debug!(%view, version, ?took, "a part of a checkpoint has been read");
         self.conclude(version, carried).await

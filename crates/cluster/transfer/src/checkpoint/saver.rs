@@ -6,13 +6,14 @@
 //!
 //! A page is written or patched if it has changed since the cell's base, or if a pack that holds it is being emptied.
 //! A cell that has no such page writes nothing, and reports its old manifest. A frozen page is only a
-//! reference to its segment, which is written once.
+//! reference to its segment, which is written once. A segment that the worker's disk lacks stays listed for as long as
+//! anything reads it, if only an old version, since the store deletes what no manifest lists.
 //!
 //! Encoding shares the worker's thread with live versions, and every version waits for the slowest
 //! worker. So each cell encodes its pages at an even pace.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::future::try_join;
@@ -40,6 +41,8 @@ pub struct Base {
     pub address: Extent,
     pub(super) manifest: Arc<Manifest>,
     pub(super) claim: Arc<Claim>,
+    /// Those that its manifest lists.
+    pub(super) segments: Arc<[Weak<Segment>]>,
 }
 
 impl Base {
@@ -47,15 +50,16 @@ impl Base {
     pub(crate) fn of_segments(
         version: Version,
         address: Extent,
-        segments: BTreeMap<u64, Extent>,
+        segments: &[(Arc<Segment>, Extent)],
     ) -> Self {
         Self {
             version,
             address,
             manifest: Arc::new(Manifest {
-                segments,
+                segments: BTreeMap::from_iter(segments.iter().map(|(it, at)| (it.number, *at))),
                 ..Manifest::default()
             }),
+            segments: segments.iter().map(|(it, _)| Arc::downgrade(it)).collect(),
             claim: Arc::default(),
         }
     }
@@ -156,6 +160,7 @@ impl Saver {
             mut changed,
             mut moved,
             segments,
+            listed,
         } = sorted;
         let has_copies = draft.segments.len() + segments.len() > 0 || draft.time_micros.is_some();
         draft.owner = has_copies.then(|| STORED.encode(&(&*self.plan, self.cell.1)));
@@ -220,6 +225,7 @@ impl Saver {
             address,
             manifest: Arc::new(manifest),
             claim: Arc::new(claim),
+            segments: listed.into_values().collect(),
         })
     }
 

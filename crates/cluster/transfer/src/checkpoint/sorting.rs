@@ -4,7 +4,7 @@
 //! copied out here, before the cell goes on, so it costs the cell nothing more.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
 use skewproof_checkpoint::Extent;
 use skewproof_control::Blob;
@@ -32,6 +32,8 @@ pub(super) struct Sorted {
     pub moved: Vec<Writing>,
     /// The segments that the store lacks, or that must leave their packs.
     pub segments: BTreeMap<u64, Arc<Segment>>,
+    /// Those, and the segments that stay where they are.
+    pub listed: BTreeMap<u64, Weak<Segment>>,
 }
 
 impl Sorted {
@@ -69,12 +71,19 @@ impl Sorted {
                 _ => sorted.changed.push((page, None)),
             }
         }
+        let earlier = base.iter().flat_map(|it| it.segments.iter());
+        for segment in earlier.filter_map(Weak::upgrade) {
+            if !sorted.listed.contains_key(&segment.number) && !segment.is_on_disk() {
+                sorted.add_segment(segment, base, sparse);
+            }
+        }
         sorted
     }
 
     fn add_segment(&mut self, segment: Arc<Segment>, base: Option<&Base>, sparse: &BTreeSet<Blob>) {
         let saved = base.and_then(|base| base.manifest.segments.get(&segment.number));
         segment.note_attempt(saved.copied());
+        self.listed.insert(segment.number, Arc::downgrade(&segment));
         match saved.and_then(|it| staying(it, sparse)) {
             Some(saved) => drop(self.draft.segments.insert(segment.number, saved)),
             None => drop(self.segments.insert(segment.number, segment)),

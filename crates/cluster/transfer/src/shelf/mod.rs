@@ -5,15 +5,20 @@
 //! recovery or on a full disk, is read from there in small parts, and is copied to the disk in its turn. If no
 //! place has it, the segment is *lost*. The worker's heartbeats then say so, it is evicted, and its cells are
 //! recovered as if it had died. Whoever needs the bytes meanwhile waits.
+//!
+//! A segment that a build takes from a checkpoint is *on trial* until that build's source has been delivered. Its
+//! loss then says nothing against the worker, whose other cells may be the only good copies. It fails only the source.
 
 mod chunks;
 mod segment;
+mod trial;
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -26,6 +31,7 @@ use tokio::time::{Instant, sleep, timeout};
 use self::chunks::Chunks;
 use self::segment::Places;
 pub(crate) use self::segment::Segment;
+pub(crate) use self::trial::Trial;
 use crate::Blobs;
 
 /// How often absent bytes are asked for again.
@@ -97,6 +103,11 @@ fn with_places<T>(segment: &Weak<Segment>, visit: impl FnOnce(&mut Places) -> T)
     Some(visit(&mut lock(&segment.upgrade()?.places)))
 }
 
+async fn read_whole(blobs: &Blobs, address: Extent) -> Result<Bytes, String> {
+    let read = async |store: &Store| store.get_parts(address.blob, address.part.as_slice()).await;
+    (blobs.retrying(read).await?.pop()).ok_or_else(|| "a segment is in no pack".into())
+}
+
 /// Waits until a segment's places pass a test. Gives `None` once it has been dropped.
 async fn until(segment: &Weak<Segment>, test: impl Fn(&mut Places) -> bool) -> Option<()> {
     let changed = segment.upgrade()?.changed.clone();
@@ -111,21 +122,29 @@ async fn until(segment: &Weak<Segment>, test: impl Fn(&mut Places) -> bool) -> O
 
 impl WorkerShelf {
     /// A segment of a checkpoint. It is read from the store until the disk has a copy.
-    pub(crate) fn saved(&self, store: Store, address: Extent) -> Arc<Segment> {
+    pub(crate) fn saved(&self, store: Store, address: Extent, trial: &Trial) -> Arc<Segment> {
         self.shared.store.get_or_init(|| store);
-        let segment = Segment::in_store(&self.shared, address);
+        let segment = Segment::in_store(&self.shared, address, trial.clone());
         segment.ask_for_copy();
         segment
     }
 
-    /// Waits until some segments have been copied from the store, unless the disk is full.
-    pub(crate) async fn copy_all(&self, segments: impl Iterator<Item = Arc<Segment>>) {
-        let segments = Vec::from_iter(segments);
-        for segment in segments {
-            while matches!(segment.at_hand(), (None, None)) && !self.is_full.load(Relaxed) {
+    /// Waits until some segments have been copied from the store. If the disk is full, they are only checked there.
+    pub(crate) async fn copy_all(
+        &self,
+        segments: Vec<(Arc<Segment>, Extent)>,
+        blobs: &Blobs,
+    ) -> Result<(), String> {
+        for (segment, address) in segments {
+            let is_absent = || matches!(segment.at_hand(), (None, None));
+            while is_absent() && !self.is_full.load(Relaxed) {
                 sleep(ABSENT_PAUSE).await;
             }
+            if is_absent() {
+                read_whole(blobs, address).await?;
+            }
         }
+        Ok(())
     }
 
     /// Says whether memory is short. Otherwise a segment that the disk refuses stays there, and needs no store.
@@ -176,7 +195,15 @@ impl WorkerShelf {
                     needed = until(&segment, |places| places.is_needed_whole) => needed?,
                     own = self.wait_for_turn() => turn = own,
                 }
-                if !self.fetch(&segment, blobs).await? {
+                if let Err(why) = self.fetch(&segment, blobs).await? {
+                    drop(turn);
+                    let trial = with_places(&segment, |places| {
+                        places.is_lost = true;
+                        places.trial.clone()
+                    })?;
+                    if trial.is_some_and(|it| it.fail(why)) {
+                        return None;
+                    }
                     return self.report_loss(&segment, endpoint).await;
                 }
                 if turn.is_none() {
@@ -213,26 +240,25 @@ impl WorkerShelf {
         turn
     }
 
-    /// Reads a segment into memory, with repairs. Says whether the store had it.
-    async fn fetch(&self, segment: &Weak<Segment>, blobs: &Blobs) -> Option<bool> {
+    /// Reads a segment into memory, with repairs, or says why the store does not have it.
+    async fn fetch(&self, segment: &Weak<Segment>, blobs: &Blobs) -> Option<Result<(), String>> {
+        let mut outcome = Err("a segment has not been saved".into());
         for address in with_places(segment, |places| places.addresses())? {
-            let read =
-                async |store: &Store| store.get_parts(address.blob, address.part.as_slice()).await;
             let fetched = tokio::select! {
                 biased;
-                fetched = blobs.retrying(read) => fetched,
+                fetched = read_whole(blobs, address) => fetched,
                 _ = until(segment, |_| false) => return None,
             };
-            if let Some(bytes) = fetched.ok().and_then(|mut parts| parts.pop()) {
-                segment.upgrade()?.note_fetched(bytes);
-                return Some(true);
+            let segment = segment.upgrade()?;
+            outcome = fetched.map(|bytes| segment.note_fetched(bytes));
+            if outcome.is_ok() {
+                break;
             }
         }
-        Some(false)
+        Some(outcome)
     }
 
     async fn report_loss(&self, segment: &Weak<Segment>, endpoint: &Endpoint) -> Option<()> {
-        with_places(segment, |places| places.is_lost = true)?;
         if endpoint.report().lost_segments == 0 {
             tracing::error!(
                 "the disk has lost a segment, so this worker's cells will be recovered"

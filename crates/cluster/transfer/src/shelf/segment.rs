@@ -14,7 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::chunks::CHUNK_BYTES;
-use super::{ABSENT_PAUSE, Chore, Shared};
+use super::{ABSENT_PAUSE, Chore, Shared, Trial};
 
 /// An attempt that is given up is soon followed by another. So one that none has followed for this long
 /// is taken to have become a checkpoint.
@@ -47,6 +47,8 @@ pub(super) struct Places {
     /// Whether reading it in parts has failed, or has cost more than reading it all.
     pub is_needed_whole: bool,
     pub is_lost: bool,
+    /// That of the source which took it from a checkpoint.
+    pub trial: Option<Trial>,
 }
 
 impl Places {
@@ -122,8 +124,9 @@ impl Segment {
         segment
     }
 
-    pub(super) fn in_store(shared: &Arc<Shared>, address: Extent) -> Arc<Self> {
+    pub(super) fn in_store(shared: &Arc<Shared>, address: Extent, trial: Trial) -> Arc<Self> {
         let segment = Self::new(shared, address.bytes(), address.checksum());
+        lock(&segment.places).trial = Some(trial);
         segment.note_attempt(Some(address));
         segment
     }
@@ -145,6 +148,11 @@ impl Segment {
         let file: Arc<dyn Any + Send + Sync> = file;
         file.downcast()
             .expect("a worker's cells have no other shelf")
+    }
+
+    /// Whether the worker's disk has a copy.
+    pub fn is_on_disk(&self) -> bool {
+        lock(&self.places).disk.is_some()
     }
 
     /// Notes that an attempt at a checkpoint has begun, and where its base has the segment.

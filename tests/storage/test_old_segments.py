@@ -1,4 +1,4 @@
-"""Frozen rows that no checkpoint needs any more, on a worker whose disk is full. See journal/bug-pruned-segments.md."""
+"""Frozen rows that only an old version needs, on a worker whose disk is full. See journal/bug-pruned-segments.md."""
 
 import shutil
 from pathlib import Path
@@ -6,13 +6,11 @@ from pathlib import Path
 import pytest
 
 from support.harness import Cluster
-from support.stalls import known_issue
 from support.suspension import pass_checkpoints
 
 KEYS = 60_000
 
 
-@known_issue("the store keeps only the segments of checkpoints", strict=False)
 def test_a_transaction_reads_frozen_rows_that_only_the_store_has(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setenv("SKEWPROOF_HOT_LIMIT_KIB", "512")
     with Cluster(tmp_path, "--checkpoint-interval-ms", 300, workers=1) as cluster, cluster.connect() as reader:
