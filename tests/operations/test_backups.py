@@ -211,6 +211,7 @@ def test_a_later_backup_copies_only_what_is_new_and_a_bad_one_is_refused_by_name
         assert "another cluster" in run("backup", "--cluster", restored / "cluster.json", "--to", to, status=1)
 
     (to / f"backups/backup-{late}").unlink()
+    (to / f"backups/backup-{late}-copy").unlink()
     assert f"backup of version {late} is unfinished" in restore(tmp_path / "earlier", status=1)
     restore(tmp_path / "earlier", "--version", early)
     with Cluster(tmp_path / "earlier", workers=1) as cluster:

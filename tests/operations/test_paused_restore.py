@@ -27,7 +27,7 @@ def test_a_restore_carries_on_only_once_it_sees_that_the_last_has_ended(
     is_paused, may_go_on = threading.Event(), threading.Event()
 
     def pause_once_begun(method: str, path: str) -> None:
-        if any(here.iterdir()):
+        if any(here.glob("*/*.lock")):
             is_paused.set()
             may_go_on.wait(PATIENCE)
 
@@ -35,7 +35,7 @@ def test_a_restore_carries_on_only_once_it_sees_that_the_last_has_ended(
 
     def restore(machine: Path, settings: Path) -> subprocess.Popen[str]:
         command = [BINARY, "restore", "--from", bucket, "--backup-settings", settings, "--kafka", kafka.bootstrap, *log]
-        return subprocess.Popen(command, env={**os.environ, "TMPDIR": str(machine)}, stderr=subprocess.PIPE, text=True)
+        return subprocess.Popen(command, env={**os.environ, "XDG_STATE_HOME": str(machine)}, stderr=subprocess.PIPE, text=True)
 
     with s3_proxy(s3.port, pause_once_begun) as port:
         proxied.write_text(settings.read_text().replace(f":{s3.port}", f":{port}"))
@@ -50,6 +50,6 @@ def test_a_restore_carries_on_only_once_it_sees_that_the_last_has_ended(
     last = restore(here, settings)
     said = last.communicate(timeout=PATIENCE)[1]
     assert last.returncode == 0, said
-    assert not any(here.iterdir())
+    assert not any(here.glob("*/*"))
     with Cluster(tmp_path / "second", *log, workers=1, kafka=kafka) as cluster:
         cluster.await_rows("SELECT count(*) FROM t", [(2,)])

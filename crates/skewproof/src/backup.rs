@@ -96,7 +96,10 @@ pub async fn restore(args: RestoreArgs) -> Result<()> {
     let store = args.cluster.open_store()?;
     let log = args.cluster.open_log(Some(partitions)).await?;
     let progress = Progress::default();
-    let locks = args.cluster.is_on_kafka().then(std::env::temp_dir);
+    let locks = args
+        .cluster
+        .is_on_kafka()
+        .then(skewproof_backup::folder_for_locks);
     let log = (log, partitions, locks.as_deref());
     let restoring = skewproof_backup::restore((&backups, &backup), log, &store, &progress);
     showing(&progress, restoring).await.with_context(failure)?;

@@ -15,22 +15,53 @@ use crate::Progress;
 const BLOBS_AT_ONCE: usize = 4;
 
 /// The blobs that a state refers to, by itself or through an index.
-pub struct Needed {
-    pub all: Vec<Blob>,
+struct Needed {
+    all: BTreeSet<Blob>,
     /// Those of the origin and the archives. A cluster that loses one carries on, and still refers to it.
-    pub of_history: BTreeSet<Blob>,
+    of_history: BTreeSet<Blob>,
+    /// The archives' indexes that could not be read. What they refer to is unknown, so they are not among `all`.
+    unread: BTreeSet<Blob>,
+}
+
+/// Copies what `state` needs of its store to `backups`. Returns the blobs that are there, and those that are lost.
+///
+/// A store may misread for a while. So what seems lost is sought again, until two rounds agree.
+pub async fn save(
+    state: &ControlState,
+    (store, unreadable): (&Store, &str),
+    backups: (&Store, &Listing),
+    progress: &Progress,
+) -> Result<(Vec<Blob>, BTreeSet<Blob>)> {
+    let (mut saved, mut lost_before) = (BTreeSet::new(), BTreeSet::new());
+    loop {
+        let needed = needed_by(state, store, backups.0).await;
+        let needed = needed.with_context(|| unreadable.to_owned())?;
+        let wanted = Vec::from_iter(needed.all.difference(&saved).copied());
+        let from = (store, unreadable);
+        let mut lost = copy((&wanted, &needed.of_history), from, backups, progress).await?;
+        saved.extend(wanted.into_iter().filter(|it| !lost.contains(it)));
+        lost.extend(needed.unread.difference(&saved));
+        if lost.is_subset(&lost_before) {
+            return Ok((Vec::from_iter(saved), lost));
+        }
+        lost_before.extend(lost);
+    }
 }
 
 /// What `state` needs of `store`. An archive's index that `store` has lost is looked for in `backups`.
-pub async fn needed_by(state: &ControlState, store: &Store, backups: &Store) -> Result<Needed> {
+async fn needed_by(state: &ControlState, store: &Store, backups: &Store) -> Result<Needed> {
     let origin = state.retention.origin.iter();
     let mut of_history = BTreeSet::from_iter(origin.flat_map(|it| &it.partitions).copied());
+    let mut unread = BTreeSet::new();
     for &index in state.needed_archives() {
         let archive = match store.get::<Archive>(index).await {
-            Err(Error::Damaged(_)) => backups.get(index).await.unwrap_or_default(),
-            read => read?,
+            Err(Error::Damaged(_)) => backups.get(index).await.ok(),
+            read => Some(read?),
         };
-        of_history.extend(archive.blobs().chain([index]));
+        match archive {
+            Some(archive) => of_history.extend(archive.blobs().chain([index])),
+            None => drop(unread.insert(index)),
+        }
     }
     let mut needed = of_history.clone();
     needed.extend(state.needed_checkpoints().flat_map(|it| &it.partitions));
@@ -43,8 +74,11 @@ pub async fn needed_by(state: &ControlState, store: &Store, backups: &Store) -> 
     while let Some(manifest) = reads.try_next().await? {
         needed.extend(manifest.extents().map(|it| it.blob));
     }
-    let all = needed.into_iter().collect();
-    Ok(Needed { all, of_history })
+    Ok(Needed {
+        all: needed,
+        of_history,
+        unread,
+    })
 }
 
 /// Whether `store`, which lists what is `held`, has an intact copy of `blob`. Parity mends what it can.

@@ -6,6 +6,7 @@
 //! backup-VERSION         written last: the address of the blob that holds the backup's index
 //! ```
 //!
+//! The first and the last each have a second copy, whose name ends in `-copy`. So no single object is needed.
 //! Nothing is ever deleted, so a backup that fails cannot harm an earlier one.
 
 use std::collections::BTreeMap;
@@ -13,7 +14,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use skewproof_checkpoint::{Blob, Store};
+use skewproof_checkpoint::{Blob, Error, Store};
 use skewproof_control::{ClusterId, ControlState, STORED, Version};
 
 use crate::input::Chunk;
@@ -65,15 +66,29 @@ impl Backups {
 
     /// Notes that a backup of `state` begins, unless these are another cluster's backups.
     pub(crate) async fn begin(&self, state: &ControlState) -> Result<()> {
-        let name = |version| format!("{PREFIX}{version}{BEGUN}");
-        if let Some(&newest) = self.versions().await?.keys().next_back() {
-            let owner: Option<ClusterId> = self.0.named(&name(newest)).await?;
-            ensure!(
-                owner.is_none_or(|it| it == state.cluster) && newest <= state.head(),
-                "it holds the backups of another cluster, or of later versions. Choose an empty place"
-            );
+        let known = self.versions().await?;
+        ensure!(
+            (self.owner(&known).await?).is_none_or(|it| it == state.cluster)
+                && known.keys().all(|it| *it <= state.head()),
+            "it holds the backups of another cluster, or of later versions. Choose an empty place"
+        );
+        let name = format!("{PREFIX}{}{BEGUN}", state.head());
+        Ok(self.0.put_named(&name, &state.cluster).await?)
+    }
+
+    /// The cluster that the `known` backups are of, unless all that would say so is damaged.
+    async fn owner(&self, known: &BTreeMap<Version, bool>) -> Result<Option<ClusterId>> {
+        for &version in known.keys().rev() {
+            match self.0.named(&format!("{PREFIX}{version}{BEGUN}")).await {
+                Ok(Some(owner)) => return Ok(Some(owner)),
+                Err(Error::Unavailable(why)) => return Err(why.into()),
+                Ok(None) | Err(Error::Damaged(_)) => {}
+            }
+            if let Ok(backup) = self.read(version).await {
+                return Ok(Some(backup.state.cluster));
+            }
         }
-        Ok((self.0.put_named(&name(state.head()), &state.cluster)).await?)
+        Ok(None)
     }
 
     /// Makes `backup` count. All that it refers to must have been written.

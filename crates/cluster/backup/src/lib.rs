@@ -20,6 +20,7 @@ use std::fmt;
 pub use contents::{Backup, Backups};
 pub use restore::restore;
 pub use take::take;
+pub use turn::folder_for_locks;
 
 /// How far a backup or a restore has got.
 #[derive(Default)]

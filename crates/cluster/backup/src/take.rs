@@ -10,7 +10,8 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Result, bail, ensure};
+use bytes::Bytes;
 use futures::future::try_join_all;
 use skewproof_checkpoint::Store;
 use skewproof_control::{BACKUP_LEASE, Command, ControlState, Entry, STORED, Subject, Version};
@@ -30,8 +31,9 @@ pub async fn take(
     backups: &Backups,
     progress: &Progress,
 ) -> Result<Version> {
-    // This comes first, since it refuses a log of another format, to which nothing may be appended.
-    let start = Start::find(&*log).await?;
+    // These come first, since nothing may be appended to the log of another release.
+    let mut start = Start::find(&*log).await?;
+    check_release(&*log, &mut start).await?;
     let id = rand::random();
     let copying = async {
         let state = state_at(id, start).await?.without_backups();
@@ -47,6 +49,27 @@ pub async fn take(
         tracing::warn!("the cluster keeps what was copied for {BACKUP_LEASE:?} more: {error}");
     }
     outcome
+}
+
+/// Fails unless this release has written to the log already. It can read an earlier release's log, but that
+/// release's nodes would stop at the first entry in this one's format, and never start again.
+async fn check_release(log: &dyn Log, start: &mut Start) -> Result<()> {
+    let end = log.bounds(Partition::CONTROL).await?.end;
+    let is_own = |entry: &Bytes| entry.first() == Some(&STORED.0);
+    let mut has_own = start.backlog.iter().any(is_own);
+    while !has_own && start.state.mark.offset + (start.backlog.len() as u64) < end {
+        let entry = start.reader.next().await?.bytes;
+        has_own = is_own(&entry);
+        start.backlog.push(entry);
+    }
+    match start.backlog.last().and_then(|it| it.first()) {
+        _ if has_own => Ok(()),
+        Some(format) => bail!(
+            "an earlier release runs this cluster, in format {format}, and this program's backup would \
+             stop it. Take the backup with that release's `skewproof`. Nothing has been changed"
+        ),
+        None => bail!("the log holds no cluster"),
+    }
 }
 
 async fn keep_lease(log: &dyn Log, id: u64) -> Infallible {
@@ -132,7 +155,6 @@ async fn copy(
     backups.begin(&state).await?;
     let held = backups.0.list().await?;
     let earlier = (backups.newest_finished().await).map_or_else(Vec::new, |it| it.input);
-    let needed = (blobs::needed_by(&state, store, &backups.0).await).context(UNREADABLE)?;
     let starts = state.input_starts.clone();
     let log = renumbered(log, move || starts.clone());
     let save = async |index| {
@@ -146,10 +168,9 @@ async fn copy(
         let earlier = earlier.get(index as usize).map_or(&[][..], Vec::as_slice);
         input.save(earlier, &held).await
     };
-    let wanted = (&needed.all[..], &needed.of_history);
-    let (input, lost) = tokio::try_join!(
+    let (input, (blobs, lost)) = tokio::try_join!(
         try_join_all((0..state.input_partitions().unwrap_or(0)).map(save)),
-        blobs::copy(wanted, (store, UNREADABLE), (&backups.0, &held), progress),
+        blobs::save(&state, (store, UNREADABLE), (&backups.0, &held), progress),
     )?;
     if !lost.is_empty() {
         check_losses(&state, &*log).await?;
@@ -158,7 +179,6 @@ async fn copy(
             lost.len()
         );
     }
-    let blobs = Vec::from_iter(needed.all.into_iter().filter(|it| !lost.contains(it)));
     let backup = Backup {
         state,
         blobs,

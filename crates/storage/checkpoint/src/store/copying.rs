@@ -1,5 +1,7 @@
 //! What backups need of a store: copying blobs as they are, and a few values under names of their own.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Serialize, de::DeserializeOwned};
@@ -7,6 +9,9 @@ use serde::{Serialize, de::DeserializeOwned};
 use super::{Error, LIST_TIMEOUT, Store, WRITES_AT_ONCE, within};
 use crate::Unavailable;
 use crate::format::{self, Blob, Shard};
+
+/// Ends the name of a named value's second object.
+const COPY: &str = "-copy";
 
 /// The name and the content of each object of a blob.
 pub struct BlobObjects(pub(super) Vec<(String, Bytes)>);
@@ -47,14 +52,28 @@ impl Store {
             .await
     }
 
-    /// Writes or replaces a small value. It is one object, with a checksum and without parity.
+    /// Writes or replaces a small value. It is two objects, each with all of the value and a checksum.
     pub async fn put_named(&self, name: &str, value: &impl Serialize) -> Result<(), Unavailable> {
         let bytes = postcard::to_stdvec(value).expect("a Vec takes any write");
-        self.write_verified(name, format::seal(name, &bytes)).await
+        for name in [name, &format!("{name}{COPY}")] {
+            self.write_verified(name, format::seal(name, &bytes))
+                .await?;
+        }
+        Ok(())
     }
 
-    /// The value that was put under this name, if any.
+    /// The value that was put under this name, if any. One object is enough, and format 27 wrote only the first.
     pub async fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+        match self.value_in(name).await {
+            Ok(Some(value)) => Ok(Some(value)),
+            first => match self.value_in(&format!("{name}{COPY}")).await {
+                Ok(None) => first,
+                second => second,
+            },
+        }
+    }
+
+    async fn value_in<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
         let damaged = || Error::Damaged(format!("{} is damaged", self.key(name)));
         let unseal = |object| match format::unseal(name, &object) {
             Shard::Intact(bytes) => postcard::from_bytes(&bytes).map_err(|_| damaged()),
@@ -63,11 +82,12 @@ impl Store {
         self.read(name).await?.map(unseal).transpose()
     }
 
-    /// The names of all its objects.
-    pub async fn names(&self) -> Result<Vec<String>, Unavailable> {
+    /// The names of its named values, and of all its other objects.
+    pub async fn names(&self) -> Result<BTreeSet<String>, Unavailable> {
         let keys = within(LIST_TIMEOUT, self.objects.list(&self.folder)).await?;
         let prefix = self.key("");
-        let name = |key: &String| Some(key.strip_prefix(&prefix)?.to_owned());
+        let name =
+            |key: &String| Some(key.strip_prefix(&prefix)?.trim_end_matches(COPY).to_owned());
         Ok(keys.iter().filter_map(name).collect())
     }
 }
