@@ -33,12 +33,12 @@ thread_local! {
     static SPENT: Cell<Option<usize>> = const { Cell::new(None) };
 }
 
-/// As [`contain`], but `work` fails if it compiles too much. It must not call this again.
+/// As [`contain`], but `work` fails if it compiles too much. A call within it has a count of its own.
 pub fn within_effort<T>(work: impl FnOnce() -> Result<T, SqlError>) -> Result<T, SqlError> {
-    SPENT.set(Some(0));
+    let outer = SPENT.replace(Some(0));
     let outcome = contain(work);
     // A pass may have taken the error for a reason to try something else.
-    match SPENT.take() {
+    match SPENT.replace(outer) {
         Some(spent) if spent > MAX_STEPS => Err(too_much()),
         _ => outcome,
     }

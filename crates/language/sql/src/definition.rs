@@ -17,6 +17,7 @@ use crate::tokens::{Unparsed, is_word, parse_word};
 use crate::topic::TopicOptions;
 use crate::{Column, SqlError, Table, Type, Value, syntax};
 
+#[derive(Clone)]
 pub(crate) struct ViewDefinition {
     pub name: String,
     pub if_not_exists: bool,

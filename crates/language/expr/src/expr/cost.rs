@@ -136,9 +136,9 @@ pub(crate) fn begin_statement() {
 
 /// As [`contain`], for `work` that tries one definition. It fails if the constants cost too much.
 pub fn contain_definition<T>(work: impl FnOnce() -> Result<T, SqlError>) -> Result<T, SqlError> {
-    DEFINITION.set(Some(0));
+    let outer = DEFINITION.replace(Some(0));
     let outcome = contain(work);
-    match DEFINITION.take() {
+    match DEFINITION.replace(outer) {
         Some(spent) if spent > DEFINITION_COST => Err(definition_too_costly()),
         _ => outcome,
     }

@@ -10,27 +10,22 @@ use sqlparser::ast::{self, SqlOption};
 
 use super::destination::shown;
 use super::stream_text::StreamText;
-use super::{Catalog, Define, SinkStatement, view_definition};
+use super::unedited::{Likeness, likeness};
+use super::{Catalog, Define, PlainText, SinkStatement, view_definition};
 use crate::definition::{Definition, ViewDefinition};
 use crate::{
     OUTBOX, SqlError, Stream, View, ViewOptions, contain_definition, metrics, options,
-    quote_identifier, syntax, time_windows, tokens, topic, walk, within_effort,
+    quote_identifier, syntax, time_windows, tokens, walk, within_effort,
 };
 
 /// A statement for each thing that users have created, by kind and then by name.
 pub fn definitions(catalog: &Catalog) -> Result<Vec<String>, SqlError> {
-    let with_topics = catalog.streams().filter(|it| it.topic.is_some());
-    let companions = with_topics.flat_map(|it| topic::companions(it).map(|(name, _)| name));
-    let inner = catalog.views().flat_map(|it| it.inner_views()).cloned();
-    let unasked = BTreeSet::from_iter(companions.chain(inner).chain([OUTBOX.into()]));
-    let streams = catalog
-        .listed_streams()
-        .filter(|it| !unasked.contains(&it.name));
+    let topics = catalog.streams().filter_map(|it| it.topic.as_ref());
+    let companions = BTreeSet::from_iter(topics.flat_map(|it| [it.rejects, it.rejected()]));
+    let streams =
+        (catalog.listed_streams()).filter(|it| it.name != OUTBOX && !companions.contains(&it.id));
     let mut all = Vec::from_iter(streams.map(|it| it.sql.clone()));
-    for view in catalog
-        .views()
-        .filter(|it| it.table().is_none() && !unasked.contains(&it.name))
-    {
+    for view in super::named_views(catalog).filter(|it| !companions.contains(&it.id)) {
         all.push(with_present_options(catalog, view)?);
     }
     all.extend(catalog.plain_views().map(|it| it.sql.clone()));
@@ -59,6 +54,10 @@ fn with_present_options(catalog: &Catalog, view: &View) -> Result<String, SqlErr
 struct Wanted {
     sql: String,
     definition: Definition,
+    /// If it is the view of a stream of metrics, the name of that stream.
+    samples: Option<String>,
+    /// Whether the stored view must take its text, even if that means the same.
+    needs_its_words: bool,
 }
 
 /// The statements that give `catalog` every definition in `script`, in an order in which they can be run.
@@ -82,16 +81,19 @@ pub fn statements_for(
     }
     let mut waiting = sources_first(wanted)?;
     let (mut trial, mut statements) = (catalog.clone(), Vec::new());
+    let mut settled = Vec::new();
     // A view can lose a column only after its readers have, so those that fail are tried again while any other succeeds.
     while !waiting.is_empty() {
         let (before, mut errors) = (waiting.len(), Vec::new());
         for wanted in std::mem::take(&mut waiting) {
             check_time()?;
             match within_effort(|| contain_definition(|| wanted.try_on(&trial))) {
-                Ok(None) => {}
-                Ok(Some((sql, after))) => {
-                    statements.push(sql);
-                    trial = after;
+                Ok(change) => {
+                    if let Some((sql, after)) = change {
+                        statements.push(sql);
+                        trial = after;
+                    }
+                    settled.push(wanted);
                 }
                 Err(error) => {
                     let message = format!("{}: {}", wanted.name()?.1, error.message);
@@ -100,6 +102,22 @@ pub fn statements_for(
                 }
             }
         }
+        if waiting.len() < before {
+            continue;
+        }
+        // A reader's text may keep its source from changing, as `*` does, and its file may have mended that.
+        let stuck = BTreeSet::from_iter(
+            waiting
+                .iter()
+                .filter_map(|it| Some(it.name().ok()?.1.to_owned())),
+        );
+        let readers = settled.extract_if(.., |it| {
+            !it.needs_its_words && !it.sources().is_disjoint(&stuck)
+        });
+        waiting.extend(readers.map(|it| Wanted {
+            needs_its_words: true,
+            ..it
+        }));
         if waiting.len() == before {
             // A missing relation is likely to be the result of another error.
             errors.sort_by_key(|it| it.code == "42P01");
@@ -114,11 +132,16 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
         let sql = source.text.to_owned();
         match source.parse(|it| Definition::parse(it)?.ok_or_else(|| only_create().into()))? {
             Definition::Metrics { name, micros, .. } => {
-                for (_, part) in metrics::definitions(&name, micros) {
-                    add_wanted(&part, all)?;
-                }
+                let [(samples, stream), (_, view)] = metrics::definitions(&name, micros);
+                add_wanted(&format!("{stream}; {view}"), all)?;
+                all.last_mut().expect("it has just been added").samples = Some(samples);
             }
-            definition => all.push(Wanted { sql, definition }),
+            definition => all.push(Wanted {
+                sql,
+                definition,
+                samples: None,
+                needs_its_words: false,
+            }),
         }
     }
     Ok(())
@@ -235,15 +258,15 @@ impl Wanted {
             Definition::View(new)
                 if let Some(old) = catalog.view(name).filter(|it| it.table().is_none()) =>
             {
-                self.change_view(new, old, catalog.options(old.id))
+                self.change_view(catalog, new, old)
             }
             Definition::PlainView(new) if let Some(old) = catalog.plain_view(name) => {
-                let old = tokens::split(&old.sql)?
-                    .remove(0)
-                    .parse(Definition::parse)?;
-                let is_same =
-                    matches!(&old, Some(Definition::PlainView(old)) if has_same_rows(old, new));
-                (!is_same).then(|| self.replacing("VIEW")).transpose()
+                let is_replaced = match likeness(catalog, &old.definition()?, new) {
+                    Likeness::Unedited => false,
+                    Likeness::Respelled => self.needs_its_words,
+                    Likeness::Edited => true,
+                };
+                is_replaced.then(|| self.replacing("VIEW")).transpose()
             }
             Definition::Sink(SinkStatement::Create { view, options, .. })
                 if let Some(old) = catalog.sinks.get(name) =>
@@ -278,11 +301,25 @@ impl Wanted {
 
     fn change_view(
         &self,
+        catalog: &Catalog,
         new: &ViewDefinition,
         old: &View,
-        present: ViewOptions,
     ) -> Result<Option<String>, SqlError> {
-        if !has_same_rows(&view_definition(&old.sql)?, new) {
+        let (likeness, present) = (
+            likeness(catalog, &view_definition(&old.sql)?, new),
+            catalog.options(old.id),
+        );
+        if let Some(samples) = &self.samples {
+            if !is_view_of_samples(old, samples) {
+                return super::Steps::is_free(catalog, &old.name, false).map(|_| None);
+            }
+            // Its file has no place for the view's options, so they stay.
+            return (likeness == Likeness::Edited)
+                .then(|| super::outdated::replacing_text(new.clone(), present))
+                .transpose();
+        }
+        // The options of a respelled view have been seen to by then, so that none makes it start again.
+        if likeness == Likeness::Edited || likeness == Likeness::Respelled && self.needs_its_words {
             return self.replacing("MATERIALIZED VIEW").map(Some);
         }
         // As in a replacement, these two stay unless they are named.
@@ -311,7 +348,8 @@ impl Wanted {
     }
 }
 
-/// Spaces, comments and the case of keywords do not count.
-fn has_same_rows(old: &ViewDefinition, new: &ViewDefinition) -> bool {
-    old.column_names == new.column_names && old.query.to_string() == new.query.to_string()
+/// Whether `view` is what `CREATE STREAM ... WITH (metrics = ...)` made beside the stream `samples`, for some window.
+fn is_view_of_samples(view: &View, samples: &str) -> bool {
+    let columns = view.columns.iter().map(|it| it.name.as_str());
+    view.streams().all(|it| it.name == samples) && columns.eq(["ts", "name", "labels", "value"])
 }

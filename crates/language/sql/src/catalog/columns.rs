@@ -10,12 +10,12 @@ use std::sync::Arc;
 
 use sqlparser::ast;
 
-use super::meaning::{keeps_meaning, takes_unnamed_columns};
-use super::readers::{plain_text, reads, redirect, view_text};
+use super::meaning::apart;
+use super::readers::{Change, cannot_follow, plain_text, reads, redirect, view_text};
 use super::rename::check_is_settled;
 use super::stream_text::StreamText;
-use super::{Catalog, MAX_COLUMNS, PlainText, PlainViews, Replace};
-use crate::definition::ColumnChange;
+use super::{Catalog, MAX_COLUMNS, PlainText, Replace, view_definition};
+use crate::definition::{ColumnChange, ViewDefinition};
 use crate::syntax::quoted;
 use crate::{Past, PlainView, Replacement, SqlError, Stream, View, syntax};
 
@@ -37,23 +37,7 @@ pub(super) fn alter(
     }
     let before = catalog.clone();
     check_dropped_columns(&before, old, &new)?;
-    catalog.edit_views(|view| {
-        if view.table().is_some() || !reads(&before, view, &old.name) {
-            return Ok(None);
-        }
-        let sql = view_text(view, &view.name, |query| pin(query, old, &new, true))?;
-        Ok::<_, SqlError>((sql != view.sql).then(|| View {
-            sql,
-            ..view.clone()
-        }))
-    })?;
-    for view in before
-        .plain_views()
-        .filter(|it| it.reads.contains(&old.name))
-    {
-        let view = pinned_plain_view(catalog, view, old, &new)?;
-        catalog.plain.insert(view.name.clone(), Arc::new(view));
-    }
+    pin_readers(catalog, old, &new)?;
     match before.view(&old.name) {
         Some(rows)
             if (new.slots_used(), new.columns.len()) != (old.slots_used(), old.columns.len()) =>
@@ -71,15 +55,83 @@ pub(super) fn alter(
 }
 
 /// Whether every plain view would keep its meaning if the stream of that name became `new`.
-pub(super) fn suits_plain_views(catalog: &Catalog, new: &Stream) -> bool {
-    let mut readers = catalog
-        .plain_views()
-        .filter(|it| it.reads.contains(&new.name));
-    catalog.stream(&new.name).is_some_and(|old| {
-        readers.all(|view| {
-            view.query()
-                .is_ok_and(|mut query| !pin(&mut query, old, new, false))
-        })
+pub(super) fn suits_plain_views(catalog: &Catalog, new: &Arc<Stream>) -> bool {
+    let (before, after) = (catalog, &with_stream(catalog, new));
+    let mut readers = (catalog.plain_views()).filter(|it| it.reads.contains(&new.name));
+    readers.all(|view| Change { before, after }.spares_plain(view, view) == Ok(true))
+}
+
+/// A catalog in which texts are bound as they will be once `new` is in place.
+fn with_stream(catalog: &Catalog, new: &Arc<Stream>) -> Catalog {
+    let mut after = catalog.clone();
+    if let Some((old, rows)) = catalog
+        .view(&new.name)
+        .zip(View::of_table(new, catalog.seed()))
+    {
+        (after.views).insert(new.name.clone(), Arc::new(View { id: old.id, ..rows }));
+    }
+    after.streams.insert(new.name.clone(), new.clone());
+    after
+}
+
+/// Pins the texts that could tell `new` from `old`. Fails if one then means something else.
+fn pin_readers(catalog: &mut Catalog, old: &Stream, new: &Arc<Stream>) -> Result<(), SqlError> {
+    let (before, mut after) = (&catalog.clone(), with_stream(catalog, new));
+    // Two changes that are each harmless can together give a NATURAL JOIN another column.
+    let is_alone = before.replacements().iter().all(|it| it.stream.is_none());
+    let can_stay = |change: Change<'_>, text: Result<ViewDefinition, SqlError>| {
+        is_alone && text.is_ok_and(|it| change.is_hidden_from(&it))
+    };
+    let refusal = |view: &str| match &new.past.dropped[old.past.dropped.len()..] {
+        [] => cannot_follow(&old.name, view),
+        dropped => {
+            let names = Vec::from_iter(dropped.iter().map(|it| it.1.name.as_str()));
+            in_use(old, &names.join(" or "), view)
+        }
+    };
+    let mut plain = Vec::from_iter(
+        before
+            .plain_views()
+            .filter(|it| it.reads.contains(&old.name)),
+    );
+    // Each then comes after those that it reads.
+    plain.sort_by_key(|it| it.reads.len());
+    for view in plain {
+        let change = Change {
+            before,
+            after: &after,
+        };
+        if !can_stay(change, apart(|| view.definition())) {
+            let pinned = Arc::new(PlainView {
+                sql: plain_text(view, &view.name, |query| pin(query, old, new, false))?,
+                ..PlainView::clone(view)
+            });
+            if !change.spares_plain(view, &pinned)? {
+                return Err(refusal(&view.name));
+            }
+            after.plain.insert(view.name.clone(), pinned);
+        }
+    }
+    let change = Change {
+        before,
+        after: &after,
+    };
+    catalog.plain = after.plain.clone();
+    catalog.edit_views(|view| {
+        if view.table().is_some()
+            || !reads(before, view, &old.name)
+            || can_stay(change, apart(|| view_definition(&view.sql)))
+        {
+            return Ok(None);
+        }
+        let pinned = View {
+            sql: view_text(view, &view.name, |query| pin(query, old, new, true))?,
+            ..view.clone()
+        };
+        match change.spares(view, &pinned) {
+            true => Ok((pinned.sql != view.sql).then_some(pinned)),
+            false => Err(refusal(&view.name)),
+        }
     })
 }
 
@@ -232,30 +284,14 @@ fn check_dropped_columns(catalog: &Catalog, old: &Stream, new: &Stream) -> Resul
     Ok(())
 }
 
-/// Pins the uses of a stream in `query` if it could tell `new` from `old`, and says whether that changed
-/// it. A dropped column is left out, or else stays `as_null`.
+/// Pins the uses of a stream in `query`, and says whether that changed it. A dropped column is left out, or
+/// else stays `as_null`.
 fn pin(query: &mut ast::Query, old: &Stream, new: &Stream, as_null: bool) -> bool {
-    let text = query.to_string().to_lowercase();
-    let is_in_name = |letter: char| letter.is_alphanumeric() || letter == '_';
-    let is_mentioned = |name: &String| {
-        let name = name.to_lowercase();
-        let mut words = name.split(|it| !is_in_name(it)).filter(|it| !it.is_empty());
-        words.all(|word| text.split(|it| !is_in_name(it)).any(|it| it == word))
-    };
     let name_in = |other: &Stream, slot| {
         other
             .column_in(slot)
             .map(|at| other.columns[at].name.clone())
     };
-    let could_tell = |(one, other): (&Stream, &Stream)| {
-        let mut columns = one.declared_columns().iter().enumerate();
-        columns.any(|(at, it)| {
-            name_in(other, one.slot(at)).as_ref() != Some(&it.name) && is_mentioned(&it.name)
-        })
-    };
-    if !takes_unnamed_columns(query) && ![(old, new), (new, old)].into_iter().any(could_tell) {
-        return false;
-    }
     let written = StreamText::of(old).unwrap_or_else(|error| crate::abandon(error));
     let columns = written.columns.into_iter().enumerate().map(|(at, column)| {
         let null = as_null.then(|| ast::Expr::Cast {
@@ -269,37 +305,6 @@ fn pin(query: &mut ast::Query, old: &Stream, new: &Stream, as_null: bool) -> boo
         (old.columns[at].name.clone(), now.or(null))
     });
     redirect(query, &old.name, &old.name, Some(&Vec::from_iter(columns)))
-}
-
-/// Fails if the plain view needs a column that is dropped. That is judged by binding it without the column.
-fn pinned_plain_view(
-    catalog: &Catalog,
-    view: &PlainView,
-    old: &Stream,
-    new: &Stream,
-) -> Result<PlainView, SqlError> {
-    let sql = plain_text(view, &view.name, |query| pin(query, old, new, false))?;
-    let pinned = PlainView {
-        sql,
-        ..view.clone()
-    };
-    let dropped = Vec::from_iter(
-        new.past.dropped[old.past.dropped.len()..]
-            .iter()
-            .map(|it| it.1.clone()),
-    );
-    if pinned.sql != view.sql && !dropped.is_empty() {
-        let definition = pinned.definition()?;
-        let is_unharmed = catalog
-            .bind_plain(&definition)
-            .is_ok_and(|(it, _)| it == view.columns)
-            && keeps_meaning(&old.name, (&dropped, &[]), &view.name, &definition.query).is_ok();
-        if !is_unharmed {
-            let names = Vec::from_iter(dropped.into_iter().map(|it| it.name));
-            return Err(in_use(old, &names.join(" or "), &view.name));
-        }
-    }
-    Ok(pinned)
 }
 
 /// The view of a table, after a column has been renamed in its stream.

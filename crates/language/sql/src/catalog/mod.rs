@@ -5,6 +5,7 @@ mod applying;
 mod columns;
 mod declare;
 mod destination;
+mod fingerprint;
 mod meaning;
 mod names;
 mod origins;
@@ -16,6 +17,7 @@ mod replace;
 mod retention;
 mod sinks;
 mod stream_text;
+mod unedited;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

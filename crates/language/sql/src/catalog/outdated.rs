@@ -7,7 +7,8 @@ use std::sync::Arc;
 use super::replace::Replace;
 use super::{Catalog, view_definition};
 use crate::compile::in_form_of;
-use crate::{SqlError, View};
+use crate::definition::ViewDefinition;
+use crate::{SqlError, View, ViewOptions};
 
 /// The materialized views that statements have named: neither tables nor inner views.
 pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
@@ -18,9 +19,20 @@ pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
 
 /// The statement that replaces `view` with its own query, under its present options.
 pub fn renewing_text(catalog: &Catalog, view: &View) -> Result<String, SqlError> {
-    let (mut text, options) = (view_definition(&view.sql)?, catalog.options(view.id));
+    let text = ViewDefinition {
+        name: view.name.clone(),
+        ..view_definition(&view.sql)?
+    };
+    replacing_text(text, catalog.options(view.id))
+}
+
+/// The statement that replaces a view with `text`, under these options.
+pub(super) fn replacing_text(
+    mut text: ViewDefinition,
+    options: ViewOptions,
+) -> Result<String, SqlError> {
     (text.if_not_exists, text.options) = (false, crate::options::settings(options));
-    let statement = super::readers::statement(&view.name, &text)?;
+    let statement = super::readers::statement(&text.name, &text)?;
     Ok(statement.replacen("CREATE", "CREATE OR REPLACE", 1))
 }
 

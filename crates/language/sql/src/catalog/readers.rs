@@ -5,6 +5,8 @@
 //! alias. If the columns change, and the text could notice, the use is *pinned*: it becomes a subquery
 //! that lists the columns which the relation had, under the names that they had.
 //!
+//! **Invariant:** a text is stored only if it [means](Meaning) what it did. Otherwise the `ALTER` is refused.
+//!
 //! A pin never leaves out a column that a list of aliases names by position, since the next would take its
 //! place. The view then still uses that column, so it cannot be dropped.
 
@@ -12,7 +14,9 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, SelectItem, SetExpr, TableAlias, TableFactor, VisitorMut};
 
+use super::meaning::{Meaning, apart, plans};
 use super::{Catalog, PlainText, view_definition};
+use crate::definition::ViewDefinition;
 use crate::syntax::quoted;
 use crate::{PlainView, SqlError, View, quote_identifier, syntax, time_windows, walk};
 
@@ -33,6 +37,84 @@ pub(super) fn redirect(query: &mut ast::Query, old: &str, new: &str, pin: Option
     };
     rewriting.visit(query);
     query.to_string() != before
+}
+
+/// A catalog before an `ALTER`, and after it.
+#[derive(Clone, Copy)]
+pub(super) struct Change<'a> {
+    pub before: &'a Catalog,
+    pub after: &'a Catalog,
+}
+
+impl Change<'_> {
+    /// Whether the text `new` means after it what `old` meant before. `None` if that meant nothing to this build.
+    fn keeps(self, old: &ViewDefinition, new: &ViewDefinition) -> Option<bool> {
+        let meant = Meaning::of(self.before, old).ok()?;
+        Some(Meaning::of(self.after, new).is_ok_and(|it| it == meant))
+    }
+
+    /// Whether `text` cannot tell the two apart.
+    pub fn is_hidden_from(self, text: &ViewDefinition) -> bool {
+        self.keeps(text, text) == Some(true)
+            && plans(self.before, &text.query) == plans(self.after, &text.query)
+    }
+
+    /// Whether the rewritten text of a materialized view is as good as the old.
+    pub fn spares(self, old: &View, new: &View) -> bool {
+        let text = |view: &View| apart(|| view_definition(&view.sql));
+        let Ok(old) = text(old) else {
+            return true;
+        };
+        text(new).is_ok_and(|new| {
+            self.keeps(&old, &new) != Some(false)
+                && (plans(self.after, &new.query).is_some()
+                    || plans(self.before, &old.query).is_none())
+        })
+    }
+
+    /// The same for a plain view.
+    pub fn spares_plain(self, old: &PlainView, new: &PlainView) -> Result<bool, SqlError> {
+        Ok(self.keeps(&apart(|| old.definition())?, &apart(|| new.definition())?) != Some(false))
+    }
+}
+
+/// The refusal of an `ALTER` of `relation` that `view` would not survive.
+pub(super) fn cannot_follow(relation: &str, view: &str) -> SqlError {
+    let message = format!(
+        "cannot alter {relation} because the definition of view {view} cannot be rewritten to mean what it does: \
+         replace or drop that view first"
+    );
+    SqlError::new("2BP01", message)
+}
+
+/// The relation of a query that has the form of a pin, and the name and the value of each column.
+pub(super) fn as_pin(query: &ast::Query) -> Option<(&TableFactor, Vec<(String, &ast::Expr)>)> {
+    let SetExpr::Select(select) = &*query.body else {
+        return None;
+    };
+    // Renaming the relation gives it an alias.
+    let from = &select.from.first()?.relation;
+    let TableFactor::Table {
+        alias, args: None, ..
+    } = from
+    else {
+        return None;
+    };
+    let items = select.projection.iter().map(|item| {
+        let (name, expr) = match item {
+            SelectItem::UnnamedExpr(expr) => (syntax::bare_name(expr)?, expr),
+            SelectItem::ExprWithAlias { expr, alias } => (syntax::name(alias), expr),
+            _ => return None,
+        };
+        let is_null =
+            matches!(expr, ast::Expr::Cast { .. }) && expr.to_string().starts_with("CAST(NULL AS");
+        (is_null || syntax::bare_name(expr).is_some()).then_some((name, expr))
+    });
+    let items = Option::from_iter(items)?;
+    let list = Vec::from_iter(select.projection.iter().map(ToString::to_string)).join(", ");
+    let keeps_names = alias.iter().all(|it| it.columns.is_empty());
+    (keeps_names && query.to_string() == format!("SELECT {list} FROM {from}"))
+        .then_some((from, items))
 }
 
 /// Whether the text of `view` may name the relation `name`.
@@ -65,10 +147,7 @@ pub(super) fn view_text(
 }
 
 /// The statement that creates `text` under `name`.
-pub(super) fn statement(
-    name: &str,
-    text: &crate::definition::ViewDefinition,
-) -> Result<String, SqlError> {
+pub(super) fn statement(name: &str, text: &ViewDefinition) -> Result<String, SqlError> {
     let list = |before: &str, items: Vec<String>| match items.is_empty() {
         true => String::new(),
         false => format!("{before}({})", items.join(", ")),
@@ -161,38 +240,20 @@ impl Rewriting<'_> {
     /// Brings `query` up to date if it has the form of a pin, so that pins do not pile up. Its first
     /// `aliased` columns are named by their positions.
     fn update_pin(&self, query: &mut ast::Query, aliased: usize) -> Option<()> {
-        let (pin, text) = (self.pin?, query.to_string());
-        let SetExpr::Select(select) = &mut *query.body else {
-            return None;
-        };
-        let from = select.from.first().map(|it| &it.relation);
-        let TableFactor::Table { name, .. } = from.filter(|it| self.is_use(it))? else {
-            return None;
-        };
-        let items = Vec::from_iter(select.projection.iter().map(ToString::to_string));
-        if text != format!("SELECT {} FROM {name}", items.join(", ")) {
-            return None;
-        }
+        let pin = self.pin?;
+        let (_, written) = as_pin(query).filter(|(from, _)| self.is_use(from))?;
         let mut items = Vec::new();
-        for old in &select.projection {
-            let (expr, name) = match old {
-                SelectItem::UnnamedExpr(expr) => (expr, syntax::bare_name(expr)?),
-                SelectItem::ExprWithAlias { expr, alias } => (expr, syntax::name(alias)),
-                _ => return None,
-            };
+        for (name, expr) in written {
             let now = match syntax::bare_name(expr) {
                 Some(column) => pin.iter().find(|it| it.0 == column)?.1.as_ref(),
-                None if expr.to_string().starts_with("CAST(NULL AS")
-                    && matches!(expr, ast::Expr::Cast { .. }) =>
-                {
-                    Some(expr)
-                }
-                None => return None,
+                None => Some(expr),
             };
             let now = now.or((items.len() < aliased).then_some(expr));
             items.extend(now.map(|expr| item(expr, &name)));
         }
-        select.projection = items;
+        if let SetExpr::Select(select) = &mut *query.body {
+            select.projection = items;
+        }
         Some(())
     }
 }
@@ -213,6 +274,17 @@ impl VisitorMut for Rewriting<'_> {
 
     fn post_visit_query(&mut self, query: &mut ast::Query) -> ControlFlow<Self::Break> {
         (query.with, self.hidden_by) = self.enclosing.pop().unwrap_or_default();
+        ControlFlow::Continue(())
+    }
+
+    /// The use gets an alias, which has no schema.
+    fn pre_visit_expr(&mut self, expr: &mut ast::Expr) -> ControlFlow<Self::Break> {
+        if let ast::Expr::CompoundIdentifier(parts) = expr
+            && let [schema, relation, _] = &parts[..]
+            && (syntax::name(schema), syntax::name(relation)) == ("public".into(), self.old.into())
+        {
+            parts.remove(0);
+        }
         ControlFlow::Continue(())
     }
 

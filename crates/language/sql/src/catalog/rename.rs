@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use sqlparser::ast;
 
-use super::readers::{plain_text, reads, redirect, view_text};
+use super::readers::{Change, cannot_follow, plain_text, reads, redirect, view_text};
 use super::stream_text::StreamText;
 use super::{Catalog, PlainView, Steps};
 use crate::{SqlError, Stream, View};
@@ -86,7 +86,33 @@ pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog
     {
         Arc::make_mut(&mut next.sinks[&sink.name]).view = name_for(&sink.view);
     }
-    Ok(next)
+    let change = Change {
+        before: catalog,
+        after: &next,
+    };
+    match harmed_view(change, name_for)? {
+        Some(view) => Err(cannot_follow(old, &view)),
+        None => Ok(next),
+    }
+}
+
+/// A view whose rewritten text does not mean what the old one did.
+fn harmed_view(
+    change: Change<'_>,
+    name_for: impl Fn(&String) -> String,
+) -> Result<Option<String>, SqlError> {
+    for view in change.before.plain_views() {
+        let new = &change.after.plain[&name_for(&view.name)];
+        if new != view && !change.spares_plain(view, new)? {
+            return Ok(Some(view.name.clone()));
+        }
+    }
+    let mut views = change.before.views().filter(|it| it.table().is_none());
+    let harmed = views.find(|view| {
+        let new = &change.after.views[&name_for(&view.name)];
+        new.sql != view.sql && !change.spares(view, new)
+    });
+    Ok(harmed.map(|it| it.name.clone()))
 }
 
 /// Fails while the relation with this name waits for a new view.

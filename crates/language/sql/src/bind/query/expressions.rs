@@ -205,6 +205,12 @@ impl Planner<'_> {
         let names: Vec<_> = parts.iter().map(syntax::name).collect();
         let (relation, column) = match &names[..] {
             [relation, column] => (relation, column),
+            // Format 27 left such a name in a view when it gave a renamed relation its old name as an alias.
+            [schema, relation, column]
+                if schema == "public" && (self.is_for_view || self.is_in_plain_view) =>
+            {
+                (relation, column)
+            }
             [schema, relation, column]
                 if self.environment.relation(Some(schema), relation)?.is_some() =>
             {

@@ -157,21 +157,53 @@ impl<'p, 'a> Grouping<'p, 'a> {
 /// The `ungrouped` columns of each table in a FROM whose primary key has none of them.
 fn determined(from: &Plan, ungrouped: &BTreeSet<ColumnId>) -> Vec<(ColumnId, Expr)> {
     match from {
-        Plan::Scan {
-            source: crate::plan::Source::View(selection),
-            columns,
-        } if let Some(table) = selection.view.table().filter(|it| !it.key.is_empty())
-            && table
-                .key
-                .iter()
-                .all(|at| !ungrouped.contains(&columns[*at])) =>
-        {
-            let others = (columns.iter().zip(&table.columns)).filter(|it| ungrouped.contains(it.0));
-            Vec::from_iter(others.map(|(id, column)| (*id, Expr::Column(*id, column.ty))))
+        Plan::Scan { .. } | Plan::Map { .. } => {
+            let own = Vec::from_iter(from.own_columns().into_iter().map(|id| (id, id)));
+            determined_in(from, &own, ungrouped)
         }
         Plan::Filter { .. } | Plan::Join { .. } | Plan::FullJoin { .. } => {
             let inputs = from.inputs().into_iter();
             inputs.flat_map(|it| determined(it, ungrouped)).collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+/// The same for one `item`. Each of `seen` is a column of FROM, and the item's column that it shows.
+fn determined_in(
+    item: &Plan,
+    seen: &[(ColumnId, ColumnId)],
+    ungrouped: &BTreeSet<ColumnId>,
+) -> Vec<(ColumnId, Expr)> {
+    let is_grouped =
+        |own| (seen.iter()).any(|(id, shown)| *shown == own && !ungrouped.contains(id));
+    match item {
+        // An ALTER may have put the table in a subquery that only passes its columns on.
+        Plan::Map { input, columns } => {
+            let inner = |&(id, shown): &(ColumnId, ColumnId)| {
+                Some((id, columns.iter().find(|it| it.0 == shown)?.1.as_column()?))
+            };
+            determined_in(
+                input,
+                &Vec::from_iter(seen.iter().filter_map(inner)),
+                ungrouped,
+            )
+        }
+        Plan::Scan {
+            source: crate::plan::Source::View(selection),
+            columns,
+        } if let Some(table) = selection.view.table().filter(|it| !it.key.is_empty())
+            && table.key.iter().all(|at| is_grouped(columns[*at])) =>
+        {
+            let typed = |&(id, shown): &(ColumnId, ColumnId)| {
+                let column = table
+                    .columns
+                    .get(columns.iter().position(|it| *it == shown)?)?;
+                Some((id, Expr::Column(id, column.ty)))
+            };
+            (seen.iter().filter(|it| ungrouped.contains(&it.0)))
+                .filter_map(typed)
+                .collect()
         }
         _ => Vec::new(),
     }

@@ -1,0 +1,77 @@
+"""`apply` deploys every real edit, and touches nothing else."""
+
+import psycopg
+import pytest
+
+from support.harness import Cluster
+
+
+def needed(cluster: Cluster, script: str) -> list[str]:
+    quoted = script.replace("'", "''")
+    return [it for (it,) in cluster.sql(f"EXPLAIN DEFINITIONS '{quoted}'")]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def sources(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM s (k INT, a INT, b INT, at TIMESTAMP); CREATE TABLE t (k INT PRIMARY KEY, c INT)")
+
+
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+@pytest.mark.parametrize(
+    ("query", "old", "new"),
+    [
+        ("SELECT {} AS v FROM s", "a", "b"),
+        ("SELECT (a * {})::text AS v FROM s", "1.0", "1.00"),
+        ("SELECT at + INTERVAL '{}' AS v FROM s", "1 day", "24 hours"),
+        ("SELECT {}.c FROM t x JOIN t y ON x.c = y.k", "x", "y"),
+        ("SELECT c FROM s {} JOIN t USING (k)", "", "LEFT"),
+        ("SELECT count({} a) FROM s", "", "DISTINCT"),
+        ("SELECT sum(a) FILTER (WHERE b > {}) FROM s", "1", "2"),
+        ("SELECT a FROM s ORDER BY a {} LIMIT 3", "", "DESC"),
+        ("SELECT rank() OVER (PARTITION BY {} ORDER BY c) FROM t", "k", "c"),
+        ("SELECT k FROM t WHERE {} EXISTS (SELECT FROM s WHERE a = c)", "", "NOT"),
+        ("SELECT k FROM t WHERE c IN (SELECT {} FROM s)", "a", "b"),
+        ("SELECT a FROM s {} SELECT c FROM t", "UNION", "UNION ALL"),
+        ("SELECT a FROM s {} SELECT c FROM t", "EXCEPT", "INTERSECT"),
+        ("SELECT k FROM (SELECT k, {} AS unread FROM s GROUP BY k) x", "1 / sum(a)", "1"),
+    ],
+)
+def test_a_small_edit_is_deployed(cluster: Cluster, kind: str, query: str, old: str, new: str) -> None:
+    cluster.sql(f"CREATE {kind} edited AS {query.format(old)}")
+    try:
+        assert needed(cluster, f"CREATE {kind} edited AS {query.format(old).swapcase()}") == []
+        assert len(needed(cluster, f"CREATE {kind} edited AS {query.format(new)}")) == 1
+    finally:
+        cluster.sql(f"DROP {kind} edited")
+
+
+def test_a_plain_view_tells_the_functions_of_a_read_apart(cluster: Cluster) -> None:
+    view = "CREATE VIEW clock AS SELECT current_version() AS v, {} AS at"
+    cluster.sql(view.format("localtimestamp"))
+    assert needed(cluster, view.format("LOCALTIMESTAMP")) == []
+    assert len(needed(cluster, view.format("current_version_time()"))) == 1
+
+
+def test_a_new_column_reaches_a_view_whose_file_asks_for_it(cluster: Cluster) -> None:
+    view = "CREATE MATERIALIZED VIEW {} AS SELECT {} FROM wide"
+    cluster.sql(f"CREATE STREAM wide (a INT); {view.format('starred', '*')}; {view.format('listed', 'a')}")
+    cluster.sql("ALTER STREAM wide ADD COLUMN b INT")
+    assert needed(cluster, view.format("starred", "*")) == []
+    assert len(needed(cluster, f"{view.format('starred', 'a, b')}; {view.format('listed', '*')}")) == 2
+
+
+def test_a_reader_is_respelled_if_its_source_needs_that(cluster: Cluster) -> None:
+    script = "CREATE MATERIALIZED VIEW source AS SELECT {} FROM t; CREATE MATERIALIZED VIEW reader AS SELECT {} FROM source"
+    cluster.sql(script.format("k", "*"))
+    assert needed(cluster, script.format("k", "k")) == []
+    assert [it.split()[5] for it in needed(cluster, script.format("k, c", "k"))] == ["reader", "source"]
+
+
+def test_a_stream_of_metrics_takes_no_other_views_place(cluster: Cluster) -> None:
+    cluster.sql("CREATE MATERIALIZED VIEW requests AS SELECT count(*) FROM s")
+    with pytest.raises(psycopg.errors.DuplicateTable):
+        needed(cluster, "CREATE STREAM requests WITH (metrics = '1 hour')")
+    samples = "CREATE STREAM samples WITH (metrics = '1 hour')"
+    cluster.sql(samples)
+    cluster.sql("ALTER MATERIALIZED VIEW samples SET (history = 'retained')")
+    assert needed(cluster, samples) == []
