@@ -8,7 +8,7 @@ import psycopg
 import pytest
 
 from support.followed_topics import Changes
-from support.harness import PATIENCE, Cluster
+from support.harness import PATIENCE, Cluster, Kafka
 from support.registry import Registry
 
 COLUMNS = "id INT PRIMARY KEY, at TIMESTAMP, __source_lsn BIGINT"
@@ -36,13 +36,15 @@ def test_a_declaration_applies_the_changes_that_were_rejected_for_lack_of_it(tmp
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", expected)
         topic.await_copied(cluster, table)
         records = f"SELECT records FROM skewproof.streams WHERE stream = '{table}'"
-        cluster.await_rows(records, [(4 + 5,)])
+        # Where rows have versions, only the two that were rejected are saved.
+        saved = 4 + (2 if options else 5)
+        cluster.await_rows(records, [(saved,)])
 
         cluster.crash()
         cluster.start()
         topic.send([change(6, 3000)])
         cluster.await_rows("SELECT * FROM seconds ORDER BY id", [*expected, (6, 3)])
-        cluster.await_rows(records, [(4 + 5 + 1,)])
+        cluster.await_rows(records, [(saved + 1,)])
         reasons = f"SELECT error LIKE '%no longer has%', count(*) FROM {table}_rejected GROUP BY 1 ORDER BY 1"
         assert cluster.sql(reasons) == [(False, 4), (True, 1)]
 
@@ -90,6 +92,7 @@ def test_only_valid_declarations_can_be_altered(cluster, kafka, action):
         ("id DECIMAL(9, 0) PRIMARY KEY", "decimals = 'base64'", "SET (decimals = 'digits')"),
         ("id INT PRIMARY KEY, n INT, at TIMESTAMP", "version_column = 'n', epoch = 'ms'", "SET (epoch = 'us')"),
         ("id INT PRIMARY KEY, n INT, doc JSONB", "version_column = 'n', format = 'plain'", "SET (format = 'flattened')"),
+        (COLUMNS, "version_column = '__source_lsn', epoch = 'ms'", "SET (epoch = 'us')"),
     ],
 )
 def test_a_declaration_cannot_change_if_the_rows_that_it_gave_would_stay(cluster, kafka, columns, options, action):
@@ -251,9 +254,28 @@ def test_a_column_that_takes_a_dropped_ones_name_stays_empty_when_another_is_add
     topic.await_copied(cluster, table)
     for change in ("DROP v", "ADD v INT", "ADD w INT"):
         cluster.sql(f"ALTER TABLE {table} {change}")
+    cluster.await_rows(f"SELECT id, v, w FROM {table}", [(1, None, 1)])
+    cluster.sql(f"ALTER TABLE {table} SET (nulls = 'exact')")
     cluster.await_rows(f"SELECT error LIKE '%of the same name%' FROM {table}_rejected", [(True,)])
     topic.await_copied(cluster, table)
     assert cluster.sql(f"SELECT id, v FROM {table}") == [(1, None)]
+
+
+@pytest.mark.parametrize("options", ["", "version_column = 'n'", "version_column = '__source_lsn'"])
+def test_a_filled_row_keeps_every_other_value_even_after_columns_were_dropped(cluster: Cluster, kafka: Kafka, options: str) -> None:
+    values = {"note": "x", "price": 1.5, "doc": {"a": [1]}, "ratio": -0.0, "code": "ab", "at": "2020-01-02T03:04:05Z"}
+    kept = "note TEXT, price NUMERIC, doc JSONB, ratio FLOAT8, code CHAR(3), at TIMESTAMPTZ"
+    row = {"id": 1, "n": 1, "w": 7, **values, **{f"old_{name}": it for name, it in values.items()}}
+    topic, dropped = Changes(kafka), ", ".join(f"old_{it}" for it in kept.split(", "))
+    topic.send([(1, {"op": "c", "after": row, "source": {"lsn": 100}})])
+    table = topic.table(cluster, f"id INT PRIMARY KEY, n INT, __source_lsn BIGINT, {dropped}, {kept}", options)
+    topic.await_copied(cluster, table)
+    shown = f"SELECT n, __source_lsn, {', '.join(f'{it}::text' for it in values)} FROM {table}"
+    [before] = cluster.sql(shown)
+    cluster.sql(f"ALTER TABLE {table} {', '.join(f'DROP old_{it}' for it in values)}")
+    cluster.sql(f"ALTER TABLE {table} ADD w INT")
+    cluster.await_rows(f"SELECT w FROM {table}", [(7,)])
+    assert cluster.sql(shown) == [before]
 
 
 def test_only_its_copier_writes_a_tables_origins(cluster, kafka):

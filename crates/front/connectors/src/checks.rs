@@ -12,6 +12,7 @@ use skewproof_http::decode_objects;
 use skewproof_query::{Row, Stream, Value};
 
 use crate::changes::ANOTHER_ROW;
+use crate::filling::Filler;
 use crate::message::Message;
 use crate::rows::Rows;
 
@@ -40,6 +41,8 @@ pub struct Checks<'a> {
     changes: Vec<Change<'a>>,
     /// The columns that their doubts are about.
     pub columns: Vec<usize>,
+    /// Whether any message only fills its row.
+    pub has_fills: bool,
     /// Whether any message's key has moved, even a bad one's.
     has_moves: bool,
 }
@@ -54,8 +57,8 @@ impl<'a> Checks<'a> {
             return Ok(None);
         };
         let columns = messages.iter().flat_map(|it| it.doubts.columns());
-        let fills = messages.iter().any(|it| it.doubts.applied_slots.is_some());
-        let columns = columns.chain((0..table.deleted_column()).filter(|_| fills));
+        let has_fills = messages.iter().any(|it| it.doubts.filling.is_some());
+        let columns = columns.chain((0..table.deleted_column()).filter(|_| has_fills));
         let columns = Vec::from_iter(BTreeSet::from_iter(columns.chain(table.version)));
         let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
         let (batch, faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
@@ -73,6 +76,7 @@ impl<'a> Checks<'a> {
         Ok(Some(Self {
             changes,
             columns,
+            has_fills,
             has_moves,
         }))
     }
@@ -89,14 +93,19 @@ impl<'a> Checks<'a> {
         Vec::from_iter(BTreeSet::from_iter(inserted.map(|it| &it.key)))
     }
 
-    /// `rows` must have [`Self::columns`] after all that came before these messages, and `versions` that
-    /// column alone, for deletions too. Returns whether any was rejected, reported or passed over.
+    /// `rows` must have [`Self::columns`] after all that came before these messages, and then the tie breakers
+    /// if it [has fills](Self::has_fills). `versions` has that column alone, for deletions too. Returns whether any was rejected, reported or passed over.
     pub fn judge(mut self, mut rows: Rows, versions: Rows, stream: &Stream) -> bool {
         let version = stream.table.as_ref().and_then(|it| it.version);
         let version = version.and_then(|at| self.columns.binary_search(&at).ok());
         let (has_lsn, count) = (stream.lsn_version().is_some(), self.changes.len());
         let mut unsaid = Some(OTHER_VALUES);
+        let mut filler = Filler::new(stream);
         self.changes.retain_mut(|change| {
+            if change.message.doubts.filling.is_some() {
+                let row = rows.get_mut(&change.key);
+                return filler.fill(change.message, &change.values, row, &self.columns);
+            }
             let row = rows.get(&change.key);
             // Only a deletion is sure to win at its row's own version.
             let loses = row.zip(version).is_some_and(|(row, at)| {
@@ -111,23 +120,11 @@ impl<'a> Checks<'a> {
                     .confirmed_by(row, &self.columns, stream),
             };
             if change.message.doubts.is_only_reported && fault.as_deref() == Some(ANOTHER_ROW) {
-                change.message.notice = change.message.notice.or_else(|| unsaid.take());
+                let given = change.message.notice.take();
+                change.message.notice = given.or_else(|| Some(unsaid.take()?.into()));
             } else if let Some(why) = fault {
                 change.message.reject(why);
                 return false;
-            }
-            let slots = (change.message.doubts.applied_slots)
-                .filter(|_| version.is_none() && !change.is_deletion);
-            if let Some((row, slots)) = row.zip(slots) {
-                // A statement has written the row since, unless it lacks only the added columns.
-                let is_kept = |(at, column): (usize, &usize)| {
-                    row[at] == change.values[at]
-                        || (row[at].is_null() && stream.slot(*column) >= slots)
-                };
-                if !self.columns.iter().enumerate().all(is_kept) {
-                    change.message.is_passed_over = true;
-                    return false;
-                }
             }
             match (loses, change.is_deletion && !has_lsn) {
                 (true, _) => {}
@@ -151,7 +148,7 @@ impl<'a> Checks<'a> {
             if known.is_none_or(|it| it[0] < *own) {
                 highest.insert(change.key.clone(), vec![own.clone()]);
             } else if change.message.doubts.is_outranked {
-                (change.message.notice, is_reported) = (Some(OUTRANKED), true);
+                (change.message.notice, is_reported) = (Some(OUTRANKED.into()), true);
             }
         }
         is_reported

@@ -22,17 +22,16 @@ use std::sync::{Arc, Mutex};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Result, anyhow, bail};
 use futures::future::try_join_all;
 use rdkafka::consumer::Consumer;
 use skewproof_gateway::Client;
-use skewproof_input::{Producer, Progress, Records};
+use skewproof_input::{Producer, Progress, Records, Refusal};
 use skewproof_net::{CopyProgress, Copying, lock};
 use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 
-use crate::checks::Checks;
 use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
 use crate::feed::Feed;
@@ -43,15 +42,17 @@ use crate::origins::Ledger;
 use crate::overlap::{self, Overlap};
 use crate::readers::{REPORTS_ENDS, Readers, is_unexpanded};
 use crate::registered::Transcoder;
+use crate::rows::{Reads, TableReads};
 use crate::sequence::Sequence;
-use crate::stretch::{Stretch, add_origins, is_granted};
+use crate::settling::{Settled, Shown, add_origins, settle};
+use crate::stretch::{Stretch, is_granted};
 use crate::topics::{Access, BROKER_TIMEOUT};
-use crate::{Share, Topics, holes, latest, readings, rows};
+use crate::{Share, Topics, holes, latest, readings};
 
 /// How often a quiet topic is checked for new partitions, or for having been made again.
 const IDLE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
-/// How long the cluster may take to show what it has saved.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
+/// A copier whose save has failed for this long says so, unless the cluster is only overloaded.
+const LONGEST_FAILING_SAVE: Duration = Duration::from_secs(10);
 /// A copier whose gateway has seen no new version for this long says that it fails, so that another takes over.
 const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 /// A table that lacks some origins [recalls](Ledger::recall) about so many changes, as its release did.
@@ -73,6 +74,8 @@ pub struct Copier {
     lane: (u64, u64),
     /// Present once it has started, unless the topic is JSON.
     transcoder: Mutex<Option<Transcoder>>,
+    /// Why its save keeps failing, while it does.
+    failing_save: Mutex<Option<String>>,
     state: watch::Sender<Option<Copying>>,
 }
 
@@ -145,6 +148,7 @@ impl Copier {
             share,
             lane,
             transcoder: Mutex::default(),
+            failing_save: Mutex::default(),
         })
     }
 
@@ -204,7 +208,7 @@ impl Copier {
             bail!("partition {partition} has no leader");
         }
         let mut lag = Lag::connect(access, description.partitions)?;
-        let progress = self.progress(description)?;
+        let progress = self.reads(description).progress()?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let (saved, ends) = (&watch::Sender::default(), lag.newest.subscribe());
         std::thread::scope(|scope| {
@@ -230,6 +234,8 @@ impl Copier {
                     Err(anyhow!(
                         "this gateway learns of no new version from the log"
                     ))
+                } else if let Some(why) = lock(&self.failing_save).clone() {
+                    Err(anyhow!("its records cannot be saved: {why}"))
                 } else if let Some(partition) = left_out.first() {
                     Err(anyhow!("partition {partition} has no leader"))
                 } else {
@@ -244,8 +250,7 @@ impl Copier {
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
             let may_save = |gathering: &mut Gathering| {
-                self.compare_with_origins(description, gathering)?;
-                Ok(self.compare_with_rows(description, gathering)?
+                Ok(self.settle(description, gathering)?
                     && is_unchanged()?
                     && self.claim_spans(description, gathering, stop)?)
             };
@@ -256,7 +261,8 @@ impl Copier {
                     wait > holes::LEAST_LAG && wait > *tombstone_life
                 });
             };
-            self.copy(feed, lookups, gathering, (watch, may_save), saved, stop)
+            let source = (description, feed, lookups);
+            self.copy(source, gathering, (watch, may_save), saved, stop)
         })
     }
 
@@ -278,8 +284,7 @@ impl Copier {
     /// Keeps `saved` at the partitions' next offsets to save.
     fn copy(
         &self,
-        mut feed: Feed,
-        mut lookups: Lookups,
+        (topic, mut feed, mut lookups): (&Description, Feed, Lookups),
         mut gathering: Gathering,
         (watch_backlogs, may_save): (
             impl Fn(&mut Gathering),
@@ -289,7 +294,7 @@ impl Copier {
         stop: &Stop,
     ) -> Result<Ended> {
         if gathering.stretches().any(|it| it.closes_readings()) {
-            self.save_gathered(&mut gathering, stop)?;
+            self.save_gathered(topic, &mut gathering, stop)?;
             return Ok(Ended::StoppedOrChanged);
         }
         let mut checked = Instant::now();
@@ -317,7 +322,7 @@ impl Copier {
                 break;
             }
             checked = Instant::now();
-            if !self.save_gathered(&mut gathering, stop)? {
+            if !self.save_gathered(topic, &mut gathering, stop)? {
                 break;
             }
             saved.send_replace(gathering.starts());
@@ -341,17 +346,22 @@ impl Copier {
         if !self.save(&claims, stop) {
             return Ok(false);
         }
-        let saved = self.progress(topic)?;
+        let saved = self.reads(topic).progress()?;
         Ok(claims.iter().flatten().all(|it| is_granted(it, &saved)))
     }
 
     /// Returns false if the copier was stopped first, or if a key that it held has been written.
-    fn save_gathered(&self, gathering: &mut Gathering, stop: &Stop) -> Result<bool> {
+    fn save_gathered(
+        &self,
+        topic: &Description,
+        gathering: &mut Gathering,
+        stop: &Stop,
+    ) -> Result<bool> {
         let sorted = (gathering.stretches()).map(|it| it.take(&self.stream, &self.rejects));
         let mut sorted = sorted.collect::<Result<Vec<_>>>()?;
-        if let Some((ledger, origins)) = gathering.ledger.as_mut().zip(self.origins.as_ref()) {
-            let now = holes::now().as_millis() as u64;
-            add_origins(&mut sorted, ledger, [&self.stream, origins], now)?;
+        if let Some((ledger, shown)) = gathering.ledger.as_mut().zip(self.shown(topic)) {
+            let (streams, now) = ([&*self.stream, shown.origins], holes::now());
+            add_origins(&mut sorted, ledger, streams, &shown, now.as_millis() as u64)?;
         }
         let (bad, mut good): (Vec<_>, Vec<_>) =
             sorted.into_iter().map(|it| (it.bad, it.good)).unzip();
@@ -383,89 +393,45 @@ impl Copier {
         (0..topic.partitions).filter(|it| self.holds(*it) && !topic.leaderless.contains(it))
     }
 
-    /// The stream's progress, with all that has been saved from our partitions so far. A span that
-    /// was saved but not yet shown could be confused with another of the same epoch.
-    fn progress(&self, topic: &Description) -> Result<Vec<Progress>> {
-        self.runtime.block_on(async {
-            self.until_shown(topic).await?;
-            let mut progress = self.client.snapshot().await?.progress().await?;
-            progress.retain(|it| it.stream == self.stream.id);
-            Ok(progress)
-        })
+    /// [Settles](crate::settling) a table's gathered changes. Returns false if they must be read again.
+    fn settle(&self, topic: &Description, gathering: &mut Gathering) -> Result<bool> {
+        let Some((mut ledger, mut shown)) = gathering.ledger.take().zip(self.shown(topic)) else {
+            return Ok(true);
+        };
+        let now = holes::now().as_millis() as u64;
+        let settled = settle(
+            gathering.messages(),
+            &mut ledger,
+            &self.stream,
+            &mut shown,
+            now,
+        )?;
+        let may_save = match settled {
+            Settled::Ready => true,
+            Settled::UnlessOvertaken => {
+                let saved = shown.progress()?;
+                !gathering.stretches().any(|it| it.is_overtaken(&saved))
+            }
+            Settled::Outdated => false,
+        };
+        (gathering.ledger, gathering.hold) = (Some(ledger), shown.hold);
+        Ok(may_save)
     }
 
-    /// Waits until reads see all that has been saved from our partitions.
-    async fn until_shown(&self, topic: &Description) -> Result<()> {
+    /// `None` unless it copies a table.
+    fn shown(&self, topic: &Description) -> Option<TableReads<'_>> {
+        Some(TableReads::new(self.reads(topic), self.origins.as_ref()?))
+    }
+
+    fn reads(&self, topic: &Description) -> Reads<'_> {
         let id = topic.id;
         let producers = (self.partitions(topic)).map(|partition| Producer::Topic { id, partition });
-        let shown = self.client.until_all_visible(&self.stream, producers);
-        let shown = tokio::time::timeout(PROGRESS_TIMEOUT, shown).await;
-        Ok(shown.context("the cluster does not say what it has copied")??)
-    }
-
-    /// Leaves out the gathered changes that are older than their keys' [origins](crate::origins).
-    fn compare_with_origins(&self, topic: &Description, gathering: &mut Gathering) -> Result<()> {
-        let Some((mut ledger, origins)) = gathering.ledger.take().zip(self.origins.as_ref()) else {
-            return Ok(());
-        };
-        let mut messages = gathering.messages();
-        gathering.hold = self.runtime.block_on(async {
-            if ledger.must_forget(&messages) {
-                self.until_shown(topic).await?;
-                ledger.forget();
-            }
-            // A row that another gateway has just copied then has its origin.
-            let arrivals = messages
-                .iter_mut()
-                .filter_map(|it| it.arrival.as_deref_mut());
-            let arrivals = arrivals.filter(|it| ledger.may_find_row(it)).collect();
-            rows::note_existing(&self.client, &self.stream, arrivals).await?;
-            let keys = ledger.unknown_among(&messages);
-            let found = rows::origins(&self.client, origins, &keys).await?;
-            ledger.learn(keys.into_iter().zip(found));
-            ledger.judge(&mut messages, holes::now().as_millis() as u64);
-            messages.retain(|it| it.needs_row);
-            let keys = Vec::from_iter(messages.iter().filter_map(|it| it.key()));
-            // Where rows have versions, a deletion outranks a repeated put.
-            let is_ordered = self.stream.table.as_ref().is_some_and(Table::is_ordered);
-            let hold = match is_ordered && !keys.is_empty() {
-                true => {
-                    let values = Vec::from_iter(messages.iter().map(|it| it.bytes()));
-                    let decoded = skewproof_http::decode_objects(&self.stream, &values);
-                    let (records, _) = decoded.map_err(anyhow::Error::msg)?;
-                    Some(self.client.hold(&self.stream, &records).await?)
-                }
-                false => None,
-            };
-            let rows = rows::existing(&self.client, &self.stream, &keys).await?;
-            for it in messages {
-                it.is_passed_over = it.key().is_none_or(|key| !rows.contains_key(key));
-            }
-            anyhow::Ok(hold)
-        })?;
-        gathering.ledger = Some(ledger);
-        Ok(())
-    }
-
-    /// Rejects each gathered change whose doubts its row confirms. Returns false if the row may be one
-    /// which another gateway has just copied from the same messages.
-    fn compare_with_rows(&self, topic: &Description, gathering: &mut Gathering) -> Result<bool> {
-        let Some(checks) = Checks::among(gathering.messages(), &self.stream)? else {
-            return Ok(true);
-        };
-        let (keys, inserted) = (checks.keys(), checks.inserted_keys());
-        let (rows, versions) = self.runtime.block_on(async {
-            if !(keys.is_empty() && inserted.is_empty()) {
-                self.until_shown(topic).await?;
-            }
-            let rows = rows::look_up(&self.client, &self.stream, &keys, &checks.columns);
-            futures::try_join!(rows, rows::versions(&self.client, &self.stream, &inserted))
-        })?;
-        if !checks.judge(rows, versions, &self.stream) {
-            return Ok(true);
+        Reads {
+            client: &self.client,
+            runtime: &self.runtime,
+            stream: &self.stream,
+            producers: producers.collect(),
         }
-        let saved = self.progress(topic)?;
-        Ok(!gathering.stretches().any(|it| it.is_overtaken(&saved)))
     }
 
     /// Starts to read before the first offset that the cluster lacks, in each of our partitions.
@@ -480,7 +446,7 @@ impl Copier {
         let rereads = self.topic.rereads;
         let (mut partitions, mut starts) = (BTreeMap::new(), BTreeMap::new());
         let mut likely = BTreeMap::new();
-        let highest_lsn = (self.runtime).block_on(rows::highest_lsn(&self.client, &self.stream))?;
+        let highest_lsn = self.reads(topic).highest_lsn()?;
         let asked_at = holes::now();
         let mut held = readers.all_held(&Vec::from_iter(self.partitions(topic)))?;
         let ever = readings::pasts(progress, topic.id, 0..u32::from(rereads) + 1);
@@ -559,14 +525,17 @@ impl Copier {
     fn save(&self, partitions: &[Vec<Records>], stop: &Stop) -> bool {
         let requests = Vec::from_iter(partitions.iter().filter(|requests| !requests.is_empty()));
         let save = |requests: &&Vec<Records>| self.client.save_together(requests.to_vec());
-        while (self.runtime)
-            .block_on(try_join_all(requests.iter().map(save)))
-            .is_err()
-        {
+        let started = Instant::now();
+        while let Err(refusal) = (self.runtime).block_on(try_join_all(requests.iter().map(save))) {
+            *lock(&self.failing_save) = match refusal {
+                Refusal::Unknown(why) if started.elapsed() > LONGEST_FAILING_SAVE => Some(why),
+                _ => None,
+            };
             if stop.comes_within(PAUSE_AFTER_REFUSAL) {
                 return false;
             }
         }
+        *lock(&self.failing_save) = None;
         true
     }
 }

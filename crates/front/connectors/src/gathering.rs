@@ -24,8 +24,6 @@ const GATHERING: Duration = Duration::from_millis(50);
 const FULL_BYTES: usize = 6 << 20;
 /// It goes on for this much longer while an update of a key lacks a half.
 const PAIRING: Duration = Duration::from_millis(500);
-const OTHER_HALF: &str = "the row stays under its old key, since its insertion under the new one is \
-    rejected; unless that is applied later, change the key here too";
 
 /// One partition that is being copied.
 pub struct Partition {
@@ -108,8 +106,8 @@ impl Gathering {
                 if let Some(half) = read.half.filter(|it| !unpaired.remove(&it.lsn)) {
                     unpaired.insert(half.lsn);
                 }
-                let suspicion = || read.doubts.suspicion.filter(|it| self.voiced.insert(it));
-                read.notice = read.notice.or_else(suspicion);
+                let suspicion = read.doubts.suspicion.filter(|it| self.voiced.insert(it));
+                read.notice = suspicion.map(Into::into);
                 read.turn = count;
                 (count, bytes) = (count + 1, bytes + read.weigh(&scales));
                 Some(read)
@@ -133,7 +131,6 @@ impl Gathering {
         if has_room && lacks_a_half {
             feed.deliver(Instant::now() + PAIRING, |it| Ok(take(it)? == (true, true)))?;
         }
-        self.keep_rows_that_cannot_move();
         for (partition, next) in feed.positions()? {
             if let Some(it) = self.partitions.get_mut(&partition) {
                 it.overlap.reach(next);
@@ -141,20 +138,6 @@ impl Gathering {
             }
         }
         Ok(())
-    }
-
-    /// Rejects each deletion that is half of an update of a key whose other half is bad.
-    fn keep_rows_that_cannot_move(&mut self) {
-        let messages = self.stretches().flat_map(Stretch::messages);
-        let halves = Vec::from_iter(messages.filter_map(|it| Some((it.half?, it))));
-        let is_stuck =
-            |(half, message): &&(Half, &mut Message)| !half.is_deletion && message.is_bad();
-        let stuck = BTreeSet::from_iter(halves.iter().filter(is_stuck).map(|it| it.0.lsn));
-        for (half, message) in halves {
-            if half.is_deletion && stuck.contains(&half.lsn) && !message.is_bad() {
-                message.reject(OTHER_HALF.into());
-            }
-        }
     }
 
     /// See [`Stretch::watch_backlog`].

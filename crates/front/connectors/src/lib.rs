@@ -17,6 +17,7 @@ mod contact;
 mod copier;
 mod describe;
 mod feed;
+mod filling;
 mod gathering;
 mod history;
 mod holes;
@@ -36,6 +37,7 @@ mod readings;
 mod registered;
 mod rows;
 mod sequence;
+mod settling;
 mod stretch;
 mod topics;
 

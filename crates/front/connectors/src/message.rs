@@ -56,6 +56,8 @@ pub struct Message {
     pub is_passed_over: bool,
     /// Whether it is left out unless its key has a row.
     pub needs_row: bool,
+    /// The record to save in place of its own, by slot, if it only [fills](crate::filling) its row.
+    pub filled: Option<Row>,
     /// Whether the rejects list it if it is bad. They may have done so before.
     pub is_listed: bool,
     /// Whether its key's previous change was in another partition.
@@ -63,7 +65,7 @@ pub struct Message {
     /// Whether it is skipped, since its key has a later change from another partition in the same entry.
     pub is_superseded: bool,
     /// What the rejects say about it, although it is applied.
-    pub notice: Option<&'static str>,
+    pub notice: Option<Cow<'static, str>>,
 }
 
 impl Message {
@@ -96,6 +98,7 @@ impl Message {
             arrival: None,
             is_passed_over: false,
             needs_row: false,
+            filled: None,
             is_listed: true,
             has_moved: false,
             is_superseded: false,
@@ -161,6 +164,11 @@ impl Message {
     /// The key of its row, if it is a table's and that can be read.
     pub fn key(&self) -> Option<&Row> {
         Some(&self.arrival.as_ref()?.key.as_ref()?.1)
+    }
+
+    /// Whether an earlier reading of its table's topic has met it.
+    pub fn is_old(&self) -> bool {
+        self.arrival.as_ref().is_some_and(|it| it.is_old)
     }
 
     pub fn is_bad(&self) -> bool {

@@ -2,93 +2,131 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use arrow::array::RecordBatch;
 use futures::future::try_join_all;
-use skewproof_gateway::Client;
+use skewproof_gateway::{Client, Hold};
+use skewproof_input::{Producer, Progress};
 use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
+use tokio::runtime::Handle;
 
-use crate::origins::{Arrival, KeyHash, Origin};
+use crate::origins::{KeyHash, Origin};
+use crate::settling::{Lookup, Shown};
+
+/// How long the cluster may take to show what it has saved.
+const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Some columns of each key that has a row.
 pub type Rows = BTreeMap<Row, Row>;
 
-/// The highest version among a table's rows, if it is an LSN, and otherwise 0.
-pub async fn highest_lsn(client: &Client, stream: &Stream) -> Result<u64> {
-    let Some(at) = stream.lsn_version() else {
-        return Ok(0);
-    };
-    let selection = highest_of(at, &view_of(client, stream)?);
-    let rows = client.select(&selection).await?;
-    Ok(match rows.first().and_then(|row| row.first()) {
-        Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
-        _ => 0,
-    })
+/// What a copier reads of its stream.
+pub struct Reads<'a> {
+    pub client: &'a Client,
+    pub runtime: &'a Handle,
+    pub stream: &'a Stream,
+    /// The partitions that it copies.
+    pub producers: Vec<Producer>,
 }
 
-/// Some columns of these keys' rows. If the version is an LSN, remembered deletions count as rows.
-pub async fn look_up(
-    client: &Client,
-    stream: &Stream,
-    keys: &[&Row],
-    columns: &[usize],
-) -> Result<Rows> {
-    let mut view = view_of(client, stream)?;
-    if stream.lsn_version().is_some() {
-        view = view.with_deletions();
+/// The same for a table.
+pub struct TableReads<'a> {
+    reads: Reads<'a>,
+    pub origins: &'a Stream,
+    /// Present once it has [held](Shown::hold) some keys.
+    pub hold: Option<Hold>,
+}
+
+impl Reads<'_> {
+    /// The stream's progress, with all that has been saved from our partitions so far. A span that
+    /// was saved but not yet shown could be confused with another of the same epoch.
+    pub fn progress(&self) -> Result<Vec<Progress>> {
+        self.until_shown()?;
+        let progress = async { self.client.snapshot().await?.progress().await };
+        let mut progress = self.runtime.block_on(progress)?;
+        progress.retain(|it| it.stream == self.stream.id);
+        Ok(progress)
     }
-    look_up_in(client, &view, keys, columns).await
-}
 
-/// Those of these keys that have rows.
-pub async fn existing(client: &Client, stream: &Stream, keys: &[&Row]) -> Result<Rows> {
-    look_up_in(client, &view_of(client, stream)?, keys, &[]).await
-}
-
-/// Tells each of these changes whether it [finds a row](Arrival::finds_row).
-pub async fn note_existing(client: &Client, stream: &Stream, all: Vec<&mut Arrival>) -> Result<()> {
-    let keys = Vec::from_iter(all.iter().filter_map(|it| Some(&it.key.as_ref()?.1)));
-    let rows = existing(client, stream, &keys).await?;
-    for it in all {
-        it.finds_row = it.key.as_ref().is_some_and(|it| rows.contains_key(&it.1));
+    fn until_shown(&self) -> Result<()> {
+        let shown = (self.client).until_all_visible(self.stream, self.producers.iter().cloned());
+        let shown = async { tokio::time::timeout(PROGRESS_TIMEOUT, shown).await };
+        let shown = self.runtime.block_on(shown);
+        Ok(shown.context("the cluster does not say what it has copied")??)
     }
-    Ok(())
+
+    /// The highest version among a table's rows, if it is an LSN, and otherwise 0.
+    pub fn highest_lsn(&self) -> Result<u64> {
+        let Some(at) = self.stream.lsn_version() else {
+            return Ok(0);
+        };
+        let selection = highest_of(at, &view_of(self.client, self.stream)?);
+        let rows = self.runtime.block_on(self.client.select(&selection))?;
+        Ok(match rows.first().and_then(|row| row.first()) {
+            Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
+            _ => 0,
+        })
+    }
+
+    fn look_up(&self, view: &Arc<View>, keys: &[&Row], columns: &[usize]) -> Result<Rows> {
+        let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
+        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let split = |mut key: Row| {
+            let values = key.split_off(key.len() - columns.len());
+            (key, values)
+        };
+        let found = self.runtime.block_on(found)?;
+        Ok(found.into_iter().flatten().map(split).collect())
+    }
 }
 
-/// The versions of these keys' rows, or of their remembered deletions.
-pub async fn versions(client: &Client, stream: &Stream, keys: &[&Row]) -> Result<Rows> {
-    let version = stream.table.as_ref().and_then(|it| it.version);
-    let view = view_of(client, stream)?.with_deletions();
-    look_up_in(client, &view, keys, version.as_slice()).await
+impl<'a> TableReads<'a> {
+    pub fn new(reads: Reads<'a>, origins: &'a Stream) -> Self {
+        Self {
+            reads,
+            origins,
+            hold: None,
+        }
+    }
 }
 
-/// The origin of each of these keys, in their order.
-pub async fn origins(
-    client: &Client,
-    origins: &Stream,
-    keys: &[KeyHash],
-) -> Result<Vec<Option<Origin>>> {
-    let view = view_of(client, origins)?.with_deletions();
-    let keys = Vec::from_iter(keys.iter().map(|it| vec![it.to_value()]));
-    let columns = Vec::from_iter(1..=Origin::WIDTH);
-    let found = look_up_in(client, &view, &Vec::from_iter(&keys), &columns).await?;
-    let read = |row: &Row| Origin::from_row(row).context("an origin cannot be read");
-    (keys.iter().map(|key| found.get(key).map(read).transpose())).collect()
-}
+impl Shown for TableReads<'_> {
+    fn until_shown(&self) -> Result<()> {
+        self.reads.until_shown()
+    }
 
-async fn look_up_in(
-    client: &Client,
-    view: &Arc<View>,
-    keys: &[&Row],
-    columns: &[usize],
-) -> Result<Rows> {
-    let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
-    let found = try_join_all(selections.iter().map(|it| client.select(it))).await?;
-    let split = |mut key: Row| {
-        let values = key.split_off(key.len() - columns.len());
-        (key, values)
-    };
-    Ok(found.into_iter().flatten().map(split).collect())
+    fn progress(&self) -> Result<Vec<Progress>> {
+        self.reads.progress()
+    }
+
+    fn rows(&self, keys: &[&Row], lookup: Lookup) -> Result<Rows> {
+        let mut view = view_of(self.reads.client, self.reads.stream)?;
+        let (mut columns, width) = (lookup.columns.to_vec(), view.columns.len());
+        if lookup.has_tie_breakers {
+            view = view.with_tie_breakers();
+            columns.extend(width..view.columns.len());
+        }
+        if lookup.has_deletions {
+            view = view.with_deletions();
+        }
+        self.reads.look_up(&view, keys, &columns)
+    }
+
+    fn origins(&self, keys: &[KeyHash]) -> Result<Vec<Option<Origin>>> {
+        let view = view_of(self.reads.client, self.origins)?.with_deletions();
+        let keys = Vec::from_iter(keys.iter().map(|it| vec![it.to_value()]));
+        let columns = Vec::from_iter(1..=Origin::WIDTH);
+        let found = (self.reads).look_up(&view, &Vec::from_iter(&keys), &columns)?;
+        let read = |row: &Row| Origin::from_row(row).context("an origin cannot be read");
+        (keys.iter().map(|key| found.get(key).map(read).transpose())).collect()
+    }
+
+    fn hold(&mut self, records: &RecordBatch) -> Result<()> {
+        let holding = self.reads.client.hold(self.reads.stream, records);
+        self.hold = Some(self.reads.runtime.block_on(holding)?);
+        Ok(())
+    }
 }
 
 fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
@@ -99,7 +137,11 @@ fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
     let view = view.context("the table is gone")?;
     let [now, known] = [view.visible_columns(), stream.declared_columns()]
         .map(|columns| columns.iter().map(|it| it.ty));
-    ensure!(now.eq(known), "the table's columns have changed");
+    let own = view.streams().next().map_or(0, |it| it.slots_used());
+    ensure!(
+        now.eq(known) && own == stream.slots_used(),
+        "the table's columns have changed"
+    );
     Ok(view.clone())
 }
 

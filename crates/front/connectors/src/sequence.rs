@@ -12,6 +12,7 @@ use skewproof_query::{Row, Stream};
 
 use crate::changes::{Change, Changes, Deletion};
 use crate::feed::Fetched;
+use crate::filling::was_renamed;
 use crate::lsn::LsnOrder;
 use crate::message::Message;
 use crate::origins::{Arrival, Effect, KeyHash, Origin, Sharing};
@@ -26,6 +27,8 @@ pub struct Sequence {
     order: LsnOrder,
     /// What the earlier readings have copied.
     earlier: CopiedSpans,
+    /// What those since the last `SET` have.
+    since_set: CopiedSpans,
     /// The columns that an old message may fill, and those whose names others have had. Newest first.
     fillable: Vec<usize>,
     reused: Vec<usize>,
@@ -43,11 +46,13 @@ impl Sequence {
         let changes = Changes::new(stream)?;
         let columns = (0..changes.table().columns.len()).rev();
         let (reused, fillable) = columns.partition(|at| stream.has_reused_name(*at));
+        let (redeclared, rereads) = (changes.topic().redeclared, changes.topic().rereads);
         Some(Self {
             topic,
             deletions: BTreeMap::new(),
             order: LsnOrder::resume(topic, saved, highest_lsn),
-            earlier: copied_spans(saved, topic, 0..changes.topic().rereads.into()),
+            earlier: copied_spans(saved, topic, 0..rereads.into()),
+            since_set: copied_spans(saved, topic, redeclared.into()..rereads.into()),
             fillable,
             reused,
             changes,
@@ -98,10 +103,16 @@ impl Sequence {
             (it.origin.effect, it.slots_needed) = (Effect::Deletion, 0);
         } else if it.is_old {
             let has_value = |at: &&usize| values[**at].as_ref().is_some_and(|it| it != "null");
-            let newest =
-                |columns: &[usize]| columns.iter().find(has_value).map(|at| stream.slot(*at));
-            it.slots_needed = newest(&self.fillable).map_or(0, |slot| slot + 1);
-            it.reused_slot = newest(&self.reused);
+            let may_have_value = |at: &&usize| has_value(at) || change.doubts.nulls.contains(at);
+            let newest = self.fillable.iter().find(may_have_value);
+            it.slots_needed = newest.map_or(0, |at| stream.slot(*at) + 1);
+            it.has_renamed_value =
+                (self.fillable.iter()).any(|at| was_renamed(stream, *at) && has_value(&at));
+            it.reused_slot = self
+                .reused
+                .iter()
+                .find(has_value)
+                .map(|at| stream.slot(*at));
             let columns = 0..self.changes.table().columns.len();
             it.absent = columns.filter(|at| values[*at].is_none()).collect();
         }
@@ -111,6 +122,8 @@ impl Sequence {
     /// With what does not depend on a message's value. Its stretch gives it a position.
     fn arrival(&self, place: TopicPlace, fetched: &Fetched, key: Option<Row>) -> Arrival {
         let slots = self.changes.stream().slots_used();
+        let is_among = |spans| has_met(spans, fetched.partition, fetched.fingerprint);
+        let is_old = is_among(&self.earlier);
         Arrival {
             key: key.map(|it| (KeyHash::of(&it), it)),
             origin: Origin {
@@ -130,7 +143,8 @@ impl Sequence {
                 slots,
                 sharing: Sharing::default(),
             },
-            is_old: has_met(&self.earlier, fetched.partition, fetched.fingerprint),
+            is_old,
+            is_redeclared: is_old && !is_among(&self.since_set),
             is_dated_by_broker: fetched.is_dated_by_broker,
             is_insertion: false,
             is_of_snapshot: false,
@@ -140,6 +154,7 @@ impl Sequence {
             old_row: Vec::new(),
             finds_row: false,
             slots_needed: slots,
+            has_renamed_value: false,
             absent: Vec::new(),
             reused_slot: None,
             is_spared: false,

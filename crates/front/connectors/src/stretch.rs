@@ -8,8 +8,9 @@
 //! the partition has lost is not taken for a repeat. [`History`] says which messages are new.
 //!
 //! A table reads its topic again after it has been altered. Each *reading* has generations and notes of
-//! its own, so every message is new to it. It begins by taking all the numbers of the earlier readings,
-//! so that a gateway which has not heard of it can add nothing.
+//! its own, so every message is new to it. It begins by taking all the numbers of the earlier readings, in the
+//! table and in its origins at once, which shuts out their notes too. **So a message's record, its origin and
+//! the note that it was met are kept together or not at all**, however late a save lands.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -23,17 +24,15 @@ use skewproof_input::{Producer, Progress, Records, SEQUENCE_LIMIT, Span, TopicNo
 use skewproof_query::{Row, Stream, to_array};
 
 use crate::agreement::Fingerprint;
+use crate::filling;
 use crate::history::{History, Source, Verdict, place};
 use crate::holes::{self, Backlog, Watch};
 use crate::message::{Message, RECORD_BITS};
-use crate::origins::{Arrival, Ledger};
-
-/// Each reading of a topic numbers its messages in its own block of this many generations.
-const GENERATIONS_OF_A_READING: u32 = 1 << 16;
+use crate::origins::Arrival;
 
 /// The first generation of the reading that follows so many others.
 pub fn first_generation(rereads: u16) -> u32 {
-    u32::from(rereads) * GENERATIONS_OF_A_READING
+    u32::from(rereads) * Span::GENERATIONS_OF_A_READING
 }
 
 /// What has been fetched from one partition and not yet saved.
@@ -73,49 +72,26 @@ pub struct Sorted {
     pub bad: Vec<Records>,
     pub good: Vec<Records>,
     /// For a table, what has become of the messages of each span.
-    outcomes: Vec<(Producer, Vec<Outcome>)>,
+    pub outcomes: Vec<Outcomes>,
+    /// The producers of earlier readings, whose numbers it takes.
+    pub closed: Vec<Producer>,
 }
 
-struct Outcome {
-    arrival: Box<Arrival>,
-    turn: usize,
-    is_applied: bool,
-    /// Its record in the origins, once the ledger has made it.
-    origin: Option<Row>,
+/// What has become of some messages of one span.
+pub struct Outcomes {
+    pub partition: i32,
+    /// Those of the messages' first and second records in the origins.
+    pub producers: [Producer; 2],
+    /// The span's numbers, up to the last of these messages or beyond.
+    pub covered: Range<u64>,
+    /// For those that are not passed over.
+    pub each: Vec<Outcome>,
 }
 
-/// Adds to the good requests of some stretches those that save their changes' origins. Each is numbered as
-/// its change is, so the log keeps both or neither.
-pub fn add_origins(
-    all: &mut [Sorted],
-    ledger: &mut Ledger,
-    [table, origins]: [&Stream; 2],
-    now_millis: u64,
-) -> Result<()> {
-    let outcomes = all.iter_mut().flat_map(|it| &mut it.outcomes);
-    let mut outcomes = Vec::from_iter(outcomes.flat_map(|it| &mut it.1));
-    outcomes.sort_by_key(|it| it.turn);
-    for it in outcomes {
-        it.origin = ledger.record(&it.arrival, it.is_applied, now_millis);
-    }
-    let no_rows = batch_of(table, &[])?;
-    for sorted in all {
-        for (producer, outcomes) in std::mem::take(&mut sorted.outcomes) {
-            let first = outcomes[0].arrival.origin;
-            for (note, value) in ledger.take_notes(first.partition) {
-                (sorted.good).extend(number(table, &note, &no_rows, &[], 0..value));
-            }
-            let numbered = |it: Outcome| Some((it.arrival.origin.place.number(), it.origin?));
-            let (numbers, rows): (Vec<_>, Vec<_>) =
-                outcomes.into_iter().filter_map(numbered).unzip();
-            if let Some(last) = numbers.last() {
-                let covered = place(first.place.epoch(), 0)?.number()..last + 1;
-                let rows = batch_of(origins, &rows)?;
-                (sorted.good).extend(number(origins, &producer, &rows, &numbers, covered));
-            }
-        }
-    }
-    Ok(())
+pub struct Outcome {
+    pub arrival: Box<Arrival>,
+    pub turn: usize,
+    pub is_applied: bool,
 }
 
 impl Stretch {
@@ -146,7 +122,7 @@ impl Stretch {
         let used = ours
             .keys()
             .filter_map(|it| generation_of(&mut { *it }).copied());
-        let earlier = (0..base).step_by(GENERATIONS_OF_A_READING as usize);
+        let earlier = (0..base).step_by(Span::GENERATIONS_OF_A_READING as usize);
         let earlier = earlier.chain(used.filter(|it| *it < base));
         let history = History::new(ours.iter().filter_map(|(&(mut note), &it)| {
             if let Some(generation) = generation_of(&mut note) {
@@ -300,12 +276,12 @@ impl Stretch {
     }
 
     /// Empties the stretch, which then starts where it ended.
-    pub fn take(&mut self, stream: &Stream, rejects: &Stream) -> Result<Sorted> {
+    pub fn take(&mut self, stream: &Arc<Stream>, rejects: &Stream) -> Result<Sorted> {
         let mut sorted = Sorted::default();
         if self.is_empty() {
             return Ok(sorted);
         }
-        let noticed = |it: &mut Message| Some((it.place.offset(), it.notice?));
+        let noticed = |it: &mut Message| Some((it.place.offset(), it.notice.take()?));
         for (offset, notice) in Vec::from_iter(self.messages().filter_map(noticed)) {
             self.give_notice(offset, notice.into())?;
         }
@@ -332,7 +308,8 @@ impl Stretch {
                 .map(|(it, value)| (self.producer(it), value)),
         );
         let closed = std::mem::take(&mut self.unclosed).into_iter();
-        let closed = closed.map(|it| (self.stored(TopicNote::Generation(it)), SEQUENCE_LIMIT));
+        sorted.closed = Vec::from_iter(closed.map(|it| self.stored(TopicNote::Generation(it))));
+        let closed = sorted.closed.iter().map(|it| (it.clone(), SEQUENCE_LIMIT));
         let no_rows = batch_of(stream, &[])?;
         for (producer, value) in notes.into_iter().chain(closed) {
             (sorted.good).extend(number(stream, &producer, &no_rows, &[], 0..value));
@@ -343,7 +320,7 @@ impl Stretch {
     fn sort(
         &self,
         mut piece: Piece,
-        stream: &Stream,
+        stream: &Arc<Stream>,
         rejects: &Stream,
         sorted: &mut Sorted,
     ) -> Result<()> {
@@ -353,28 +330,37 @@ impl Stretch {
         let values = Vec::from_iter(wanted.map(Message::bytes));
         let (batch, mut faults) = decode_objects(stream, &values).map_err(anyhow::Error::msg)?;
         let (mut good, mut bad, mut rows) = (Vec::new(), Vec::new(), Vec::new());
-        let (mut outcomes, mut indexes) = (Vec::new(), 0..);
+        let (mut each, mut filled, mut indexes) = (Vec::new(), Vec::new(), 0..);
         for message in &mut piece.messages {
             let index = (!message.is_superseded).then(|| indexes.next()).flatten();
             let fault = index.and_then(|it| faults.remove(&it));
             match &fault {
-                None => good.extend(index.map(|_| message.place.number())),
+                None if message.is_superseded => {}
+                None => {
+                    filled.extend(message.filled.take().map(|row| (good.len(), row)));
+                    good.push(message.place.number());
+                }
                 Some(fault) if message.is_listed => {
                     bad.push(message.place.number());
                     rows.push(message.as_reject(self.partition, fault));
                 }
                 Some(_) => {}
             }
-            outcomes.extend(message.arrival.take().map(|arrival| Outcome {
+            each.extend(message.arrival.take().map(|arrival| Outcome {
                 arrival,
                 turn: message.turn,
                 is_applied: fault.is_none(),
-                origin: None,
             }));
         }
         let producer = self.producer(TopicNote::Generation(piece.span.generation));
-        if !outcomes.is_empty() {
-            sorted.outcomes.push((producer.clone(), outcomes));
+        if stream.table.is_some() {
+            let second = self.producer(TopicNote::Several(piece.span));
+            sorted.outcomes.push(Outcomes {
+                partition: self.partition,
+                producers: [producer.clone(), second],
+                covered: place(piece.span.epoch, 0)?.number()..piece.numbers.end,
+                each,
+            });
         }
         if let Some(last) = bad.last() {
             // The span's earlier bad records were saved before this stretch began, so all below can
@@ -383,6 +369,7 @@ impl Stretch {
             let rows = batch_of(rejects, &rows)?;
             (sorted.bad).extend(number(rejects, &producer, &rows, &bad, covered));
         }
+        let batch = filling::put_in_place(stream, batch, filled)?;
         (sorted.good).extend(number(stream, &producer, &batch, &good, piece.numbers));
         Ok(())
     }
@@ -456,7 +443,7 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
 }
 
 /// Numbers `batch`'s rows with `numbers`, and skips the rest of `covered`.
-fn number(
+pub fn number(
     stream: &Stream,
     producer: &Producer,
     batch: &RecordBatch,
@@ -482,7 +469,7 @@ fn number(
 }
 
 /// A row has a value for each slot that the stream was created with. Later ones are NULL.
-fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
+pub fn batch_of(stream: &Stream, rows: &[Row]) -> Result<RecordBatch> {
     let arrays = stream.columns.iter().enumerate().map(|(index, column)| {
         let value = |row: &Row| row.get(stream.slot(index)).cloned().unwrap_or_default();
         to_array(column.ty, rows.iter().map(value))

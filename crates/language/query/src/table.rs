@@ -141,7 +141,7 @@ fn true_values(flags: &BooleanArray) -> BooleanBuffer {
 impl Stream {
     /// A table's stream as its view reads it. Records with equal versions are still compared by the columns
     /// that have been dropped, or a replay could choose another winner than the one that has been shown.
-    fn with_tie_breakers(self: &Arc<Self>) -> Arc<Self> {
+    pub fn with_tie_breakers(self: &Arc<Self>) -> Arc<Self> {
         if self.past.dropped.is_empty() || self.table.as_ref().is_none_or(Table::is_ordered) {
             return self.clone();
         }
@@ -220,6 +220,29 @@ impl View {
         }
         let shows = |at: &usize| self.outputs.get(*at).and_then(Expr::as_column) == Some(input);
         self.table()?.key.iter().position(shows)
+    }
+
+    /// A table's view with further columns, for the dropped ones that [still break ties](Stream::with_tie_breakers).
+    /// Like [`Self::with_deletions`], it serves only for lookups.
+    pub fn with_tie_breakers(&self) -> Arc<Self> {
+        let mut view = self.clone();
+        let width = self.table().map_or(0, |it| it.record_columns().len());
+        let columns = self.aliases.iter().flat_map(|it| &it.stream.columns);
+        for (at, column) in columns.enumerate().skip(width) {
+            let kept = |wanted: Expr| {
+                let is_wanted = |it: &Aggregate| matches!(&it.argument, Argument::Local { expr, .. } if *expr == wanted);
+                let place = self.aggregates.iter().position(is_wanted);
+                let place = place.expect("a table's view keeps each of its tie breakers");
+                Expr::Column(self.group_keys + place, wanted.ty())
+            };
+            let record = Expr::Column(at, column.ty);
+            view.outputs.push(match column.ty.is_stored() {
+                true => kept(record),
+                false => from_ordered_text(kept(ordered_text(&record)), column.ty),
+            });
+            view.columns.push(column.clone());
+        }
+        Arc::new(view)
     }
 
     /// The view of a table's stream, or `None` for any other stream. Its last aggregate is the era

@@ -28,7 +28,7 @@ pub struct Topic {
     /// What else is declared about its messages.
     #[serde(default)]
     pub spelling: Spelling,
-    /// How often those declarations have been altered, or columns added. Each time, the topic is read again.
+    /// How often those declarations or its columns have been altered. Each time, the topic is read again.
     #[serde(default)]
     pub rereads: u16,
     /// What `rereads` became when the declarations were last altered.

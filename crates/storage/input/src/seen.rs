@@ -228,8 +228,13 @@ impl StreamSeen {
         }
     }
 
-    /// Whether this is a claim of a topic's span that has been claimed already.
+    /// Whether this is a claim of a topic's span that has been claimed already, or any note about a span whose
+    /// reading has been closed.
     fn is_span_taken(&self, producer: &Producer) -> bool {
+        let reading = (producer.first_of_reading()).and_then(|it| self.producers.get(&it));
+        if reading.is_some_and(|it| it.numbers.next == crate::SEQUENCE_LIMIT) {
+            return true;
+        }
         producer.least_rival().is_some_and(|least| {
             let next = self.producers.get_next(&least);
             next.is_some_and(|(other, _)| other.least_rival().as_ref() == Some(&least))

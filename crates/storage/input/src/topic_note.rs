@@ -21,6 +21,11 @@ pub struct Span {
     pub generation: u32,
 }
 
+impl Span {
+    /// Each reading of a table's topic has its own block of this many generations.
+    pub const GENERATIONS_OF_A_READING: u32 = 1 << 16;
+}
+
 /// The first message that was copied from a [`Span`].
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
@@ -55,6 +60,7 @@ pub enum TopicNote {
     /// The highest version that a table whose version column is an LSN has given to a message.
     HighestVersion,
     /// Numbers the records of the span's messages that have several, by the offset and then the index.
+    /// In a table's origins, it numbers a message's second record as the message is numbered.
     Several(Span),
     /// For the reading that starts with this generation, the timestamp below which it applies no change a
     /// second time, and whether a key may have moved since. The `connectors` crate packs them.
@@ -83,6 +89,25 @@ impl Producer {
         };
         let least = TopicNote::Claim(span, FirstMessage::default());
         Some(Self::TopicNote(*id, *partition, least.into()))
+    }
+
+    /// If it is a note about a span, the producer of its reading's first generation. A later reading *closes*
+    /// that one by taking all of that producer's numbers. The duplicate filter then drops its notes along with
+    /// its messages, so the notes go on saying what was really kept.
+    pub(crate) fn first_of_reading(&self) -> Option<Self> {
+        use TopicNote::{Claim, First, Generation, Last, Latest, Several};
+        let &Self::TopicNote(id, partition, ref note) = self else {
+            return None;
+        };
+        let (First(span, _) | Claim(span, _) | Last(span) | Latest(span) | Several(span)) = **note
+        else {
+            return None;
+        };
+        let first = span.generation - span.generation % Span::GENERATIONS_OF_A_READING;
+        Some(match first {
+            0 => Self::Topic { id, partition },
+            _ => Self::TopicNote(id, partition, Generation(first).into()),
+        })
     }
 }
 

@@ -6,6 +6,8 @@
 
 use skewproof_query::{Row, Stream, Type, Value};
 
+use crate::filling::Filling;
+
 pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here seems to be another, so it \
     stays; that is right if it has just taken a deferrable key, and otherwise compare it with its source; \
     in a compacted topic, update it at the source, or the topic will lose it";
@@ -35,6 +37,8 @@ pub struct Doubts {
     pub is_outranked: bool,
     /// The columns whose null may stand for the array that its row holds.
     pub nulls: Vec<usize>,
+    /// Whether those nulls are unclear if it finds no row, too.
+    pub do_nulls_need_row: bool,
     /// Present if its key may have changed, or be made up.
     pub identity: Option<Identity>,
     /// The columns that it has no field for, if it has been applied before or is Debezium's.
@@ -43,8 +47,10 @@ pub struct Doubts {
     pub old_row: Vec<(usize, Value)>,
     /// Whether it is applied even if `old_row` is another, since nothing proves that its key is shared.
     pub is_only_reported: bool,
-    /// How many slots the table had when it was applied, if it comes again only to fill later ones.
+    /// How many slots the table had when it was applied, if it comes again.
     pub applied_slots: Option<usize>,
+    /// Present if it comes again only to fill its row.
+    pub filling: Option<Filling>,
     /// What nothing can settle. It is applied, and the rejects say this once.
     pub suspicion: Option<&'static str>,
 }
@@ -66,7 +72,7 @@ impl Doubts {
             || self.identity.is_some()
             || !self.absent.is_empty()
             || !self.old_row.is_empty()
-            || self.applied_slots.is_some()
+            || self.filling.is_some()
     }
 
     /// The columns that [`Self::confirmed_by`] needs.
@@ -114,9 +120,12 @@ impl Doubts {
                 stream.columns[*at].name
             ));
         }
-        let may_be_large = |at: &&usize| match stream.columns[**at].ty {
-            Type::Jsonb => held(at).is_some_and(has_elements),
-            _ => has_value(at),
+        let may_be_large = |at: &&usize| match self.applied_slots {
+            // The row is the one that it left, and shows nothing of a column that has been added since.
+            Some(slots) => stream.slot(**at) >= slots && !has_value(at),
+            None if row.is_none() => self.do_nulls_need_row,
+            None if stream.columns[**at].ty == Type::Jsonb => held(at).is_some_and(has_elements),
+            None => has_value(at),
         };
         let lost = self.nulls.iter().find(may_be_large)?;
         Some(unclear_null(&stream.columns[*lost].name))

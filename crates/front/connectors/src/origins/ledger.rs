@@ -1,13 +1,18 @@
 //! Judges a table's changes by the origins of their keys, and records the new ones. No I/O.
+//!
+//! **An old message overwrites what a statement or a producer wrote only after `SET`.** After any other `ALTER`, one
+//! that was applied may only [fill](crate::filling) its row. One that was rejected is tried again only if the
+//! table has never had another writer.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use skewproof_input::{Producer, Progress};
-use skewproof_query::{Row, Stream, Topic};
+use skewproof_query::{Row, Stream, Table, Topic};
 
 use super::past::Past;
-use super::{Arrival, Effect, KeyHash, Origin};
+use super::{Arrival, Effect, KeyHash, Origin, versioned};
 use crate::changes::{ANOTHER_ROW, Doubts};
+use crate::filling::Filling;
 use crate::message::Message;
 
 /// So many origins are kept in memory. A copier need not wait until a read shows those.
@@ -33,6 +38,9 @@ const NEW_SNAPSHOT: &str = "Debezium has taken another snapshot; if it had lost 
     table with its source, or make it again from a snapshot in a new topic";
 const REUSED_NAME: &str = "this change is not applied again, since one of its fields may be that of an \
     earlier column of the same name; write it again, or make the table again";
+const HELD_BACK: &str = "this change was rejected, and is not tried again, nor are later ones, since it could \
+    undo what was written here since, or fill the wrong column; if its row is out of date, run ALTER TABLE \
+    with SET or RESET of any option";
 
 /// What to do with a message.
 #[derive(Debug, PartialEq)]
@@ -40,6 +48,8 @@ enum Verdict {
     Apply,
     /// It has been applied before, and may now give other values. A put needs its row.
     Repeat,
+    /// It has been applied before, and may have values that its row lacks.
+    Fill,
     PassOver,
     Reject(String),
 }
@@ -48,10 +58,16 @@ enum Verdict {
 pub struct Ledger {
     /// Whether the source's versions order the changes.
     has_own_version: bool,
+    /// Whether the last record of a key wins. Otherwise no record can be sure to replace one of the same message.
+    is_ordered: bool,
     may_keys_move: bool,
     has_all_origins: bool,
-    reading: u16,
-    redeclared: u16,
+    /// Whether the table had had no other writer when this copier started.
+    is_sole_writer: bool,
+    /// Whether no old message can have a field that meant another column then.
+    has_clear_names: bool,
+    /// How many slots the table was created with.
+    first_slots: usize,
     past: Past,
     known: HashMap<KeyHash, Option<Origin>>,
     /// Stand-ins for the origins that an earlier release did not record.
@@ -78,10 +94,12 @@ impl Ledger {
         let remembered = remembered.cast_unsigned() / 1000;
         Self {
             has_own_version: table.table.as_ref().and_then(|it| it.version) != table.lsn_version(),
+            is_ordered: table.table.as_ref().is_some_and(Table::is_ordered),
             may_keys_move: !topic.spelling.has_fixed_keys,
             has_all_origins: topic.has_all_origins,
-            reading: topic.rereads,
-            redeclared: topic.redeclared,
+            is_sole_writer: !has_other_writers(saved),
+            has_clear_names: table.name_with_two_meanings().is_none(),
+            first_slots: table.slot(table.declared_columns().len()) + 1,
             past: Past::new(id, saved, remembered),
             known: HashMap::new(),
             recalled: HashMap::new(),
@@ -94,9 +112,9 @@ impl Ledger {
 
     /// Whether it must [forget](Self::forget) what it knows before it judges these messages.
     pub fn must_forget(&self, messages: &[&mut Message]) -> bool {
-        let is_old = |it: &&mut Message| it.arrival.as_ref().is_some_and(|it| it.is_old);
         // Other gateways write the origins of a table whose partitions they share.
-        self.known.len() > MOST_KNOWN || (self.has_own_version && messages.iter().any(is_old))
+        self.known.len() > MOST_KNOWN
+            || (self.has_own_version && messages.iter().any(|it| it.is_old()))
     }
 
     /// Call it only once reads show all that it has recorded.
@@ -113,11 +131,23 @@ impl Ledger {
     pub fn unknown_among(&self, messages: &[&mut Message]) -> Vec<KeyHash> {
         let arrivals = messages.iter().filter_map(|it| it.arrival.as_deref());
         let needed = arrivals.filter(|it| it.is_old || !self.has_own_version);
-        let keys = needed.flat_map(|it| {
-            let is_marked = it.is_old && self.past.may_have_had_no_key(&it.origin);
-            [it.hash(), is_marked.then(|| it.origin.mark())]
-        });
-        let unknown = keys.flatten().filter(|it| !self.known.contains_key(it));
+        self.unknown(needed.flat_map(|it| {
+            let may_be_marked = self.has_own_version || self.past.may_have_had_no_key(&it.origin);
+            let mark = (it.is_old && may_be_marked).then(|| it.origin.mark());
+            [it.hash(), mark].into_iter().flatten()
+        }))
+    }
+
+    /// The keys whose origins it must learn before it [records](Self::record) that these messages are rejected.
+    pub fn unknown_among_rejected<'a>(
+        &self,
+        rejected: impl Iterator<Item = &'a Arrival>,
+    ) -> Vec<KeyHash> {
+        self.unknown(rejected.filter_map(Arrival::hash))
+    }
+
+    fn unknown(&self, keys: impl Iterator<Item = KeyHash>) -> Vec<KeyHash> {
+        let unknown = keys.filter(|it| !self.known.contains_key(it));
         Vec::from_iter(BTreeSet::from_iter(unknown))
     }
 
@@ -138,14 +168,16 @@ impl Ledger {
     }
 
     /// Passes over, or rejects, those of these messages that must not be applied. They come in their order.
-    pub fn judge(&mut self, messages: &mut [&mut Message], now_millis: u64) {
+    /// Returns whether that rests on the table's having had no [other writers](has_other_writers).
+    pub fn judge(&mut self, messages: &mut [&mut Message], now_millis: u64) -> bool {
+        let mut needs_sole_writer = false;
         // As they would be if all the changes so far prove good.
         let mut expected = HashMap::<KeyHash, Origin>::new();
         for message in messages {
             let Some(mut new) = message.arrival.take() else {
                 continue;
             };
-            message.is_listed = !new.is_old || self.reading == self.redeclared;
+            message.is_listed = !new.is_old || new.is_redeclared;
             if let Some(key) = new.hash() {
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
@@ -157,11 +189,13 @@ impl Ledger {
                 let notice = notice.or(is_of_new_snapshot.then_some(NEW_SNAPSHOT));
                 let is_unsaid = |it: &_| self.voiced.insert((new.origin.partition, *it));
                 let notice = notice.filter(|_| !message.is_bad()).filter(is_unsaid);
-                message.notice = notice.or(message.notice);
-                let only_fills = matches!(verdict, Verdict::Repeat) && !self.has_own_version;
-                self.carry_out(verdict, message, &mut new);
-                let filled = old.filter(|it| only_fills && it.reading >= self.redeclared);
-                message.doubts.applied_slots = filled.map(|it| it.slots);
+                message.notice = notice.map(Into::into).or(message.notice.take());
+                needs_sole_writer |= match verdict {
+                    Verdict::Apply => new.is_old && !new.is_redeclared && !message.is_bad(),
+                    Verdict::Fill => new.has_renamed_value && self.is_sole_writer,
+                    _ => false,
+                };
+                self.carry_out(verdict, message, &mut new, old.as_ref());
                 if let Some(old) = old.filter(|it| new.is_spared && it.has_row()) {
                     expected.insert(key, new.spared(&old));
                 }
@@ -175,6 +209,7 @@ impl Ledger {
             }
             message.arrival = Some(new);
         }
+        needs_sole_writer
     }
 
     /// Sets the doubts of a change whose key may be shared by rows that no origin has counted. `recalled` is
@@ -228,18 +263,34 @@ impl Ledger {
             && (self.streaming.contains(&new.origin.partition) || old.is_some_and(is_earlier))
     }
 
-    fn carry_out(&self, verdict: Verdict, message: &mut Message, new: &mut Arrival) {
+    fn carry_out(
+        &self,
+        verdict: Verdict,
+        message: &mut Message,
+        new: &mut Arrival,
+        old: Option<&Origin>,
+    ) {
         match verdict {
             Verdict::Apply => {}
-            Verdict::Repeat => {
+            Verdict::Repeat | Verdict::Fill => {
                 message.needs_row = new.origin.effect == Effect::Put;
                 message.is_listed |= !self.has_own_version;
                 // The row is the one that it left, and not the one that its doubts were about.
                 message.doubts = Doubts {
-                    version: message.doubts.version && !self.has_own_version,
-                    absent: std::mem::take(&mut new.absent),
+                    nulls: std::mem::take(&mut message.doubts.nulls),
+                    applied_slots: Some(self.applied_slots(old)),
                     ..Doubts::default()
                 };
+                if verdict == Verdict::Repeat {
+                    message.doubts.absent = std::mem::take(&mut new.absent);
+                } else {
+                    // A statement that leaves a row its source's own version has not changed it.
+                    let is_untouched = self.is_sole_writer || self.has_own_version;
+                    message.doubts.filling = Some(match is_untouched || new.is_redeclared {
+                        true => Filling::AddedAndRenamed,
+                        false => Filling::Added,
+                    });
+                }
             }
             Verdict::PassOver => message.is_passed_over = true,
             Verdict::Reject(_) if message.is_bad() => {}
@@ -248,6 +299,11 @@ impl Ledger {
                 message.reject(why);
             }
         }
+    }
+
+    /// How many slots the table had, at least, when the message of this origin was applied.
+    fn applied_slots(&self, old: Option<&Origin>) -> usize {
+        (old.filter(|_| !self.has_own_version)).map_or(self.first_slots, |it| it.slots)
     }
 
     /// With a notice for the rejects, if there is one.
@@ -265,14 +321,24 @@ impl Ledger {
         let is_spared = new.is_old
             && new.origin.effect == Effect::Deletion
             && old.is_some_and(|it| it.effect == Effect::SparedPut);
+        let is_misread = new.reused_slot.is_some_and(predates);
+        let may_repeat = new.is_redeclared && self.has_clear_names && self.is_ordered;
+        let may_retry = (new.is_redeclared || self.is_sole_writer) && self.has_clear_names;
+        let may_fill = new.has_renamed_value || self.applied_slots(old) < new.slots_needed;
         match verdict {
-            Verdict::Apply | Verdict::Repeat if new.reused_slot.is_some_and(predates) => {
-                (Verdict::PassOver, Some(REUSED_NAME))
-            }
             Verdict::Repeat if is_spared => (Verdict::PassOver, None),
+            Verdict::Repeat if is_misread || !may_repeat => {
+                let notice = may_repeat.then_some(REUSED_NAME).or(notice);
+                match may_fill {
+                    true => (Verdict::Fill, notice),
+                    false => (Verdict::PassOver, notice),
+                }
+            }
+            Verdict::Apply if is_misread => (Verdict::PassOver, Some(REUSED_NAME)),
             Verdict::Apply if is_spared || old.is_some_and(|it| new.leaves_a_row(it)) => {
                 (Verdict::Reject(ANOTHER_ROW.into()), None)
             }
+            Verdict::Apply if new.is_old && !may_retry => (Verdict::PassOver, Some(HELD_BACK)),
             Verdict::Apply if old.is_some_and(|it| is_inserted_twice(new, it)) => {
                 (verdict, Some(INSERTED_TWICE))
             }
@@ -300,12 +366,11 @@ impl Ledger {
         let verdict = if old.topic != it.topic {
             Verdict::Apply
         } else if old.partition == it.partition {
-            let means_more = old.reading < self.redeclared || old.slots < new.slots_needed;
             match it.place == old.place {
                 _ if !new.is_old || it.place > old.place => Verdict::Apply,
                 true if old.effect == Effect::Rejected => Verdict::Apply,
-                true if means_more => Verdict::Repeat,
-                _ => Verdict::PassOver,
+                true => Verdict::Repeat,
+                false => Verdict::PassOver,
             }
         } else if it.follows(old) {
             let is_by_source = it.times.source.and(old.times.source).is_some() || it.lsn.is_some();
@@ -336,9 +401,11 @@ impl Ledger {
         now_millis: u64,
     ) -> (Verdict, Option<&'static str>) {
         match old {
-            _ if !new.is_old || is_awaited(new, old) => (Verdict::Apply, None),
-            Some(_) => (Verdict::Repeat, None),
-            None => self.judge_unrecorded(&new.origin, Verdict::Repeat, now_millis),
+            _ if !new.is_old => (Verdict::Apply, None),
+            Some(old) if versioned::is_awaited(&new.origin, old, self.mark_of(&new.origin)) => {
+                (Verdict::Apply, None)
+            }
+            _ => self.judge_unrecorded(&new.origin, Verdict::Repeat, now_millis),
         }
     }
 
@@ -358,33 +425,43 @@ impl Ledger {
 
     /// Whether an earlier reading rejected this message without knowing its key.
     fn is_marked(&self, message: &Origin) -> bool {
-        self.past.may_have_had_no_key(message)
-            && matches!(self.known.get(&message.mark()), Some(Some(it)) if it.effect == Effect::Rejected)
+        self.past.may_have_had_no_key(message) && self.mark_of(message) == Some(Effect::Rejected)
     }
 
-    /// Notes that a message is applied, or else rejected. Returns the record to save in the origins, if any.
-    pub fn record(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) -> Option<Row> {
+    fn mark_of(&self, message: &Origin) -> Option<Effect> {
+        Some(self.known.get(&message.mark())?.as_ref()?.effect)
+    }
+
+    /// Notes that a message is applied, or else rejected. Returns the records to save in the origins, if any.
+    pub fn record(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) -> [Option<Row>; 2] {
         self.past.note(new, is_applied, now_millis);
         let mut it = new.origin;
         let Some(key) = new.hash() else {
             (it.effect, it.revision) = (Effect::Rejected, 0);
-            return (!new.is_old).then(|| it.to_row(it.mark()));
+            return [(!new.is_old).then(|| it.to_row(it.mark())), None];
         };
-        let old = self.known.get(&key).copied().flatten();
-        let is_deletion = it.effect == Effect::Deletion;
-        if self.has_own_version {
-            let (effect, key) = match (is_applied, new.is_old) {
-                (false, false) => (Effect::Rejected, key),
-                (true, false) if is_deletion => (Effect::Deletion, key),
-                (true, true) if is_awaited(new, old.as_ref()) => (Effect::Deletion, key),
-                (true, true) if self.is_marked(&it) => (Effect::Deletion, it.mark()),
-                _ => return None,
-            };
-            self.last_revision = (self.last_revision + 1).max(now_millis.cast_signed() * 1000);
-            (it.effect, it.revision) = (effect, self.last_revision);
-            return Some(it.to_row(key));
+        if !self.has_own_version {
+            return [self.record_ordered(new, key, is_applied), None];
         }
-        it = new.applied_to(old.as_ref());
+        let old = self.known.get(&key).copied().flatten();
+        let mark = new.is_old.then(|| self.mark_of(&it)).flatten();
+        let [of_key, of_message] = versioned::records(new, is_applied, old, mark).map(|it| {
+            let mut it = it?;
+            self.last_revision = (self.last_revision + 1).max(now_millis.cast_signed() * 1000);
+            it.revision = self.last_revision.max(it.revision + 1);
+            Some(it)
+        });
+        self.known.extend(of_key.map(|it| (key, Some(it))));
+        [
+            of_key.map(|it| it.to_row(key)),
+            of_message.map(|it| it.to_row(it.mark())),
+        ]
+    }
+
+    fn record_ordered(&mut self, new: &Arrival, key: KeyHash, is_applied: bool) -> Option<Row> {
+        let old = self.known.get(&key).copied().flatten();
+        let is_deletion = new.origin.effect == Effect::Deletion;
+        let mut it = new.applied_to(old.as_ref());
         match (is_applied, old) {
             // The rest of this reading may take longer than a deletion is remembered.
             (true, _) if is_deletion && new.is_old => it.effect = Effect::KeptDeletion,
@@ -411,12 +488,10 @@ impl Ledger {
     }
 }
 
-/// Whether a message is its key's rejected one, or comes after that.
-fn is_awaited(new: &Arrival, old: Option<&Origin>) -> bool {
-    let it = &new.origin;
-    old.is_some_and(|old| {
-        old.effect == Effect::Rejected && old.is_in_partition_of(it) && old.place <= it.place
-    })
+/// Whether a table that has `saved` this progress has had any record that did not come from a topic.
+pub fn has_other_writers(saved: &[Progress]) -> bool {
+    let is_topics = |it: &Producer| matches!(it, Producer::Topic { .. } | Producer::TopicNote(..));
+    saved.iter().any(|it| !is_topics(&it.producer))
 }
 
 /// Whether a deletion that cannot be counted is likely to be of one of several rows.

@@ -9,20 +9,22 @@
 //! [precedence](crate::precedence) between two. That one rule, in [`Ledger::judge`], orders a key that has
 //! moved, and keeps a second reading from taking any row back.
 //!
-//! A table with a version column of its source's own is ordered by that. It records only rejected changes.
+//! A table with a version column of its source's own is ordered by that, and records only what a second reading
+//! [must apply](versioned).
 
 mod ledger;
 mod past;
 mod sharing;
 #[cfg(test)]
 mod tests;
+mod versioned;
 
 use base64::Engine;
 use sha2::{Digest, Sha256};
 use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Value};
 
-pub use self::ledger::Ledger;
+pub use self::ledger::{Ledger, has_other_writers};
 pub use self::sharing::{Sharing, Step};
 use crate::precedence::{SourceTime, Times};
 
@@ -68,6 +70,8 @@ pub enum Effect {
     Rejected = 3,
     /// It put the row, and the deletion that came next was of another row that had had its key.
     SparedPut = 4,
+    /// Nothing. It is rejected, and this record is its own [mark](versioned).
+    Awaited = 5,
 }
 
 /// The message from which a key has its state.
@@ -102,6 +106,8 @@ pub struct Arrival {
     pub origin: Origin,
     /// Whether an earlier reading has met it.
     pub is_old: bool,
+    /// Whether it is old, and no reading has met it since the last `SET`.
+    pub is_redeclared: bool,
     pub is_dated_by_broker: bool,
     /// See [`crate::changes::Change::is_insertion`].
     pub is_insertion: bool,
@@ -118,6 +124,8 @@ pub struct Arrival {
     pub finds_row: bool,
     /// How many slots the table needs to take all its values.
     pub slots_needed: usize,
+    /// If it is old, whether it has a value for a column that has been renamed.
+    pub has_renamed_value: bool,
     /// If it is old, the columns that it has no field for.
     pub absent: Vec<usize>,
     /// If it is old, the last slot that it has a value for under a name which another column has had.
@@ -136,6 +144,7 @@ impl Arrival {
         let known = old.filter(|it| it.topic == self.origin.topic && it.effect != Effect::Rejected);
         let has_row = known.map_or(self.finds_row, Origin::has_row);
         let sharing = match self.step {
+            _ if let Some(own) = known.filter(|it| it.is_of(&self.origin)) => own.sharing,
             Some(step) => step.sharing_after(self.origin.effect, known, has_row),
             None if has_row && self.may_share_key && self.origin.effect == Effect::Put => {
                 Sharing::suspected(self.adds_row, known)
@@ -220,6 +229,7 @@ impl Origin {
             Effect::KeptDeletion,
             Effect::Rejected,
             Effect::SparedPut,
+            Effect::Awaited,
         ];
         Some(Self {
             revision: int(0)?.cast_signed(),
@@ -256,7 +266,7 @@ impl Origin {
         matches!(self.effect, Effect::Put | Effect::SparedPut)
     }
 
-    /// Stands in for the key of a message that has none.
+    /// Stands for a message, as a hash does for a key.
     fn mark(&self) -> KeyHash {
         let numbers = [self.topic, self.partition as u64, self.place.number()];
         let numbers = numbers.map(|it| Value::Int(it.cast_signed()));
@@ -265,6 +275,11 @@ impl Origin {
 
     fn is_in_partition_of(&self, other: &Self) -> bool {
         (self.topic, self.partition) == (other.topic, other.partition)
+    }
+
+    /// Whether both come from one message.
+    fn is_of(&self, other: &Self) -> bool {
+        self.is_in_partition_of(other) && self.place == other.place
     }
 
     /// Whether it is the later of two changes in different partitions.
@@ -286,8 +301,7 @@ impl Origin {
         {
             self.times = self.times.greatest(old.times);
             self.lsn = self.lsn.or(old.lsn);
-            let is_repeat = (old.partition, old.place) == (self.partition, self.place);
-            if is_repeat && (old.effect, self.effect) == (Effect::SparedPut, Effect::Put) {
+            if old.is_of(&self) && (old.effect, self.effect) == (Effect::SparedPut, Effect::Put) {
                 self.effect = old.effect;
             }
         }

@@ -48,7 +48,8 @@ impl Past {
         } else if is_applied && it.effect == Effect::Deletion {
             let first = SEQUENCE_LIMIT - now_millis / 1000;
             self.raise(TopicNote::FirstDeletion, it.partition, first);
-            self.raise(TopicNote::LatestDeletion, it.partition, it.times.millis + 1);
+            let latest = it.times.millis.saturating_add(1).min(SEQUENCE_LIMIT);
+            self.raise(TopicNote::LatestDeletion, it.partition, latest);
         }
     }
 

@@ -6,18 +6,19 @@ use std::sync::Arc;
 use anyhow::Result;
 use proptest::prelude::*;
 use proptest::test_runner::RngSeed;
-use skewproof_input::{Records, Seen, pack};
+use skewproof_input::{Progress, Records, Seen, pack};
 use skewproof_query::{Catalog, Stream};
 use skewproof_sql::Define;
 
 use super::*;
 use crate::agreement::Fingerprint;
 use crate::changes::Raw;
-use crate::checks::Checks;
 use crate::feed::Fetched;
 use crate::history::{Found, Source};
+use crate::rows::Rows;
 use crate::sequence::Sequence;
-use crate::stretch::{Stretch, add_origins};
+use crate::settling::{Lookup, Shown, add_origins, settle};
+use crate::stretch::Stretch;
 
 mod shared_keys;
 
@@ -161,31 +162,11 @@ impl World {
         }
         let mut messages = Vec::from_iter(stretches.iter_mut().flat_map(Stretch::messages));
         messages.sort_by_key(|it| it.turn);
-        if ledger.must_forget(&messages) {
-            ledger.forget();
-        }
-        let is_live = |it: &Row| it[DELETED] != Value::Boolean(true);
-        let has_row = |key: &Row| self.rows.get(key).is_some_and(is_live);
-        for it in messages.iter_mut().filter_map(|it| it.arrival.as_mut()) {
-            it.finds_row = ledger.may_find_row(it) && it.key.iter().any(|it| has_row(&it.1));
-        }
-        let keys = ledger.unknown_among(&messages).into_iter();
-        ledger.learn(keys.map(|it| (it, self.origins.get(&it.to_value()).copied())));
-        ledger.judge(&mut messages, self.now);
-        for it in messages.iter_mut().filter(|it| it.needs_row) {
-            it.is_passed_over = !it.key().is_some_and(has_row);
-        }
-        messages.retain(|it| !it.is_passed_over);
-        if let Some(checks) = Checks::among(messages, table).unwrap() {
-            let live = self.rows.iter().filter(|it| is_live(it.1));
-            let values = |row: &Row| checks.columns.iter().map(|at| row[*at].clone()).collect();
-            let rows = live.map(|(key, row)| (key.clone(), values(row))).collect();
-            let version = |(key, row): (&Row, &Row)| (key.clone(), vec![row[V].clone()]);
-            checks.judge(rows, self.rows.iter().map(version).collect(), table);
-        }
+        let now = self.now;
+        settle(messages, &mut ledger, table, self, now).unwrap();
         let take = |it: &mut Stretch| it.take(table, rejects).unwrap();
         let mut sorted = Vec::from_iter(stretches.iter_mut().map(take));
-        add_origins(&mut sorted, &mut ledger, [table, origins], self.now).unwrap();
+        add_origins(&mut sorted, &mut ledger, [table, origins], self, now).unwrap();
         self.save(
             sorted
                 .into_iter()
@@ -237,6 +218,34 @@ impl World {
             _ => panic!("{row:?}"),
         });
         values.collect()
+    }
+}
+
+impl Shown for World {
+    fn until_shown(&self) -> Result<()> {
+        Ok(())
+    }
+
+    fn progress(&self) -> Result<Vec<Progress>> {
+        Ok(self.seen.producers())
+    }
+
+    fn rows(&self, keys: &[&Row], lookup: Lookup) -> Result<Rows> {
+        let found = keys.iter().filter_map(|it| self.rows.get_key_value(*it));
+        let found =
+            found.filter(|it| lookup.has_deletions || it.1[DELETED] != Value::Boolean(true));
+        let values = |row: &Row| lookup.columns.iter().map(|at| row[*at].clone()).collect();
+        Ok(found.map(|(key, row)| (key.clone(), values(row))).collect())
+    }
+
+    fn origins(&self, keys: &[KeyHash]) -> Result<Vec<Option<Origin>>> {
+        Ok(Vec::from_iter(
+            (keys.iter()).map(|it| self.origins.get(&it.to_value()).copied()),
+        ))
+    }
+
+    fn hold(&mut self, _: &arrow::array::RecordBatch) -> Result<()> {
+        Ok(())
     }
 }
 

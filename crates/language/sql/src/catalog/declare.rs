@@ -13,8 +13,8 @@ use crate::{
     Type, spelling,
 };
 
-/// Gives a table the options `set`, and takes those in `reset` away. If that changes what it declares,
-/// it reads its topic again.
+/// Gives a table the options `set`, and takes those in `reset` away. It reads its topic again, unless
+/// neither what it declares nor its columns have changed since the last time.
 pub(super) fn alter_table(
     catalog: &mut Catalog,
     settings: TableSettings,
@@ -59,7 +59,9 @@ pub(super) fn alter_table(
     let (format, spelling) = spelling::take(&mut options)?;
     if let Some(name) = options.iter().map(name_of).find(|it| changed.contains(it)) {
         return Err(SqlError::new("22023", format!("{name} is given twice")));
-    } else if (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping) {
+    } else if (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping)
+        && topic.redeclared == topic.rereads
+    {
         return Ok(defined);
     }
     if let Some(field) = stream.name_with_two_meanings() {
@@ -92,12 +94,14 @@ fn next_reading(topic: &Topic) -> Result<u16, SqlError> {
     topic.rereads.checked_add(1).ok_or_else(too_often)
 }
 
-/// Has a table that gains a column read its topic again, since its source may have had that column first.
+/// Has a table whose columns change read its topic again, since its source may have changed first. The topic
+/// then has values for an added or a renamed column, or changes that were rejected for lack of a field.
 pub(super) fn fill_added_columns(old: &Stream, mut new: Stream) -> Result<Stream, SqlError> {
     let is_fillable = |at| new.slot(at) >= old.slots_used() && !new.has_reused_name(at);
+    let has_lost_a_name =
+        (&new.past.dropped, &new.past.renamed) != (&old.past.dropped, &old.past.renamed);
     if new.table.is_some()
-        && new.name_with_two_meanings().is_none()
-        && (0..new.columns.len()).any(is_fillable)
+        && (has_lost_a_name || (0..new.columns.len()).any(is_fillable))
         && let Some(topic) = &mut new.topic
     {
         topic.rereads = next_reading(topic)?;
@@ -111,9 +115,8 @@ fn check_that_rows_are_replaced(stream: &Stream, altered: &Stream) -> Result<(),
     let (Some(table), Some(old), Some(new)) = (&stream.table, &stream.topic, &altered.topic) else {
         return Ok(());
     };
-    let has_own_version = table.version.is_some() && stream.lsn_version().is_none();
     let would_stay = |&(at, column): &(usize, &Column)| {
-        (has_own_version || table.key.contains(&at))
+        (table.version.is_some() || table.key.contains(&at))
             && is_read_otherwise(
                 column,
                 table.key == [at],
