@@ -262,7 +262,9 @@ def test_a_column_that_takes_a_dropped_ones_name_stays_empty_when_another_is_add
 
 
 @pytest.mark.parametrize("options", ["", "version_column = 'n'", "version_column = '__source_lsn'"])
-def test_a_filled_row_keeps_every_other_value_even_after_columns_were_dropped(cluster: Cluster, kafka: Kafka, options: str) -> None:
+def test_a_filled_row_keeps_every_other_value_even_after_columns_were_dropped(
+    cluster: Cluster, kafka: Kafka, options: str
+) -> None:
     values = {"note": "x", "price": 1.5, "doc": {"a": [1]}, "ratio": -0.0, "code": "ab", "at": "2020-01-02T03:04:05Z"}
     kept = "note TEXT, price NUMERIC, doc JSONB, ratio FLOAT8, code CHAR(3), at TIMESTAMPTZ"
     row = {"id": 1, "n": 1, "w": 7, **values, **{f"old_{name}": it for name, it in values.items()}}

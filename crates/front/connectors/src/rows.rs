@@ -9,7 +9,7 @@ use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use skewproof_gateway::{Client, Hold};
 use skewproof_input::{Producer, Progress};
-use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Value, View};
+use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Type, Value, View};
 use tokio::runtime::Handle;
 
 use crate::origins::{KeyHash, Origin};
@@ -79,6 +79,37 @@ impl Reads<'_> {
         let found = self.runtime.block_on(found)?;
         Ok(found.into_iter().flatten().map(split).collect())
     }
+
+    /// The same with the tie breakers after `lookup`'s columns. Cells do not know of those, so the gateway must
+    /// finish the rows. It does that only for whole rows, and only if it is to see deletions.
+    fn look_up_whole(&self, view: &View, keys: &[&Row], lookup: Lookup) -> Result<Rows> {
+        let mut wide = View::clone(&view.with_tie_breakers().with_deletions());
+        let tie_breakers = view.columns.len()..wide.columns.len();
+        let columns = Vec::from_iter(lookup.columns.iter().copied().chain(tie_breakers));
+        let table = view.table().context("it is no table")?;
+        let is_deleted = Expr::Column(view.group_keys + View::TABLE_DELETED, Type::Boolean);
+        wide.outputs.push(is_deleted);
+        (wide.columns).push(self.stream.columns[table.deleted_column()].clone());
+        let wide = Arc::new(wide);
+        let whole = |it: Selection| Selection {
+            filter: it.filter,
+            ..Selection::all(wide.clone())
+        };
+        let selections = Vec::from_iter(Selection::lookups(&wide, keys, &[]).map(whole));
+        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let mut rows = Rows::new();
+        for row in self.runtime.block_on(found)?.into_iter().flatten() {
+            ensure!(
+                row.len() == wide.columns.len(),
+                "the table's columns have changed"
+            );
+            let part = |all: &[usize]| Row::from_iter(all.iter().map(|at| row[*at].clone()));
+            if lookup.has_deletions || row.last() != Some(&Value::Boolean(true)) {
+                rows.insert(part(&table.key), part(&columns));
+            }
+        }
+        Ok(rows)
+    }
 }
 
 impl<'a> TableReads<'a> {
@@ -101,16 +132,16 @@ impl Shown for TableReads<'_> {
     }
 
     fn rows(&self, keys: &[&Row], lookup: Lookup) -> Result<Rows> {
-        let mut view = view_of(self.reads.client, self.reads.stream)?;
-        let (mut columns, width) = (lookup.columns.to_vec(), view.columns.len());
-        if lookup.has_tie_breakers {
-            view = view.with_tie_breakers();
-            columns.extend(width..view.columns.len());
+        let (reads, table) = (&self.reads, self.reads.stream);
+        let view = view_of(reads.client, table)?;
+        let has_version = table.table.as_ref().is_some_and(|it| !it.is_ordered());
+        if lookup.has_tie_breakers && has_version && !table.past.dropped.is_empty() {
+            reads.look_up_whole(&view, keys, lookup)
+        } else if lookup.has_deletions {
+            reads.look_up(&view.with_deletions(), keys, lookup.columns)
+        } else {
+            reads.look_up(&view, keys, lookup.columns)
         }
-        if lookup.has_deletions {
-            view = view.with_deletions();
-        }
-        self.reads.look_up(&view, keys, &columns)
     }
 
     fn origins(&self, keys: &[KeyHash]) -> Result<Vec<Option<Origin>>> {

@@ -37,7 +37,7 @@ pub struct Doubts {
     pub is_outranked: bool,
     /// The columns whose null may stand for the array that its row holds.
     pub nulls: Vec<usize>,
-    /// Whether those nulls are unclear if it finds no row, too.
+    /// Whether those nulls are unclear if it finds no row, too, as they are if it is known to be an update.
     pub do_nulls_need_row: bool,
     /// Present if its key may have changed, or be made up.
     pub identity: Option<Identity>,

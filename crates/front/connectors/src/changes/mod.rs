@@ -248,8 +248,7 @@ impl Changes {
             doubts.suspicion = self.suspicion(event, &fields);
             if updates_key || matches!(event.op, Op::Update | Op::Put) {
                 doubts.nulls = self.unclear_nulls(event, &fields);
-                doubts.do_nulls_need_row =
-                    event.writer == Writer::Debezium && !doubts.nulls.is_empty();
+                doubts.do_nulls_need_row = event.op == Op::Update && !doubts.nulls.is_empty();
             }
         }
         match doubts.nulls.first() {

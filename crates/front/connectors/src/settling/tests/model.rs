@@ -162,7 +162,8 @@ impl Trial {
                 }
             }
             Step::Land(copier) => {
-                if (self.copiers[copier].1.take()).is_some_and(|it| !self.cluster.land(it)) {
+                let save = self.copiers[copier].1.take();
+                if save.is_some_and(|it| !self.cluster.land(it)) {
                     self.take(Step::Restart(copier));
                 }
             }
