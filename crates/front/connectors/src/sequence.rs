@@ -141,6 +141,7 @@ impl Sequence {
                 round_millis: fetched.round_millis,
                 reading: self.changes.topic().rereads,
                 slots,
+                later_slots: 0,
                 sharing: Sharing::default(),
             },
             is_old,

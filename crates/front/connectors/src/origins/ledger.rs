@@ -317,7 +317,7 @@ impl Ledger {
             true => self.judge_versioned(new, old, now_millis),
             false => self.judge_ordered(new, old, now_millis),
         };
-        let predates = |slot| old.is_none_or(|it| it.slots <= slot);
+        let predates = |slot| old.is_none_or(|it| it.slots - it.later_slots <= slot);
         let is_spared = new.is_old
             && new.origin.effect == Effect::Deletion
             && old.is_some_and(|it| it.effect == Effect::SparedPut);

@@ -95,6 +95,8 @@ pub struct Origin {
     /// The reading that applied it, and how many slots the table had then.
     pub reading: u16,
     pub slots: usize,
+    /// How many of those have been added since it was first applied. It shares their column, above 32 bits.
+    pub later_slots: usize,
     pub sharing: Sharing,
 }
 
@@ -204,7 +206,7 @@ impl Origin {
             self.lsn.map_or(Value::Null, int),
             int(self.round_millis),
             int(self.reading.into()),
-            int(self.slots as u64),
+            int(self.slots as u64 | (self.later_slots as u64) << 32),
             self.sharing.lsn.map_or(Value::Null, int),
             self.sharing.others.map_or(Value::Null, int),
             Value::Boolean(self.effect == Effect::Deletion),
@@ -245,7 +247,8 @@ impl Origin {
             lsn: int(9),
             round_millis: int(10)?,
             reading: int(11)?.try_into().ok()?,
-            slots: int(12)? as usize,
+            slots: int(12)? as u32 as usize,
+            later_slots: (int(12)? >> 32) as usize,
             sharing: Sharing {
                 lsn: int(13),
                 others: int(14),
@@ -301,6 +304,9 @@ impl Origin {
         {
             self.times = self.times.greatest(old.times);
             self.lsn = self.lsn.or(old.lsn);
+            if old.is_of(&self) {
+                self.later_slots = old.later_slots + self.slots.saturating_sub(old.slots);
+            }
             if old.is_of(&self) && (old.effect, self.effect) == (Effect::SparedPut, Effect::Put) {
                 self.effect = old.effect;
             }

@@ -154,6 +154,26 @@ fn an_added_column_is_filled_whatever_has_become_of_the_others() {
 }
 
 #[test]
+fn a_dropped_columns_value_never_fills_the_column_that_takes_its_name() {
+    for kind in KINDS {
+        let mut cluster = Cluster::new(kind);
+        cluster.send(0, "c", &row(1, 1, "first"));
+        for action in [
+            "DROP note",
+            "ADD note TEXT",
+            "ADD w INT",
+            "SET (nulls = 'exact')",
+        ] {
+            cluster.copy();
+            cluster.alter(action);
+        }
+        cluster.copy();
+        let values = ["note", "w"].map(|it| cluster.value(1, it));
+        assert_eq!(values, [Some(Value::Null), Some(Value::Int(7))], "{kind}");
+    }
+}
+
+#[test]
 fn the_greatest_of_the_rejected_versions_wins_in_any_order_and_partition() {
     for partitions in [[0, 0, 0], [1, 0, 1], [0, 1, 1]] {
         let mut cluster = Cluster::new(VERSIONED);
