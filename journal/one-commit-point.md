@@ -1,5 +1,7 @@
 # One commit point
 
+Every commit has since come to be [decided in the control log](announced-commits.md), which settles all that remained here but the steps and `SERIALIZABLE`.
+
 ## The problem
 
 A commit was a series of steps, each one entry of some log, and only its gateway knew how far it had got. Independent testers (models) showed four results:

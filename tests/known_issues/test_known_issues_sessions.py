@@ -1,14 +1,17 @@
 """What one user's statements can still cost others."""
 
 import signal
-import time
+import socket
+from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import psycopg
 import pytest
 
-from support.harness import Cluster, patiently
-from support.stalls import known_issue
+from support.harness import Cluster, eventually
+from support.late_gateways import Relay
+from support.stalls import known_issue, known_wrong, should_be
 
 
 @known_issue("a view's resync discards the versions that transactions hold")
@@ -24,23 +27,44 @@ def test_a_transaction_outlives_a_change_of_on_error_above_its_view(cluster):
         assert connection.execute("SELECT * FROM below").fetchall() == [(1,)]
 
 
-@known_issue("reads go on at the last version while none is made, and a saved commit waits for the next")
-def test_another_session_can_tell_a_commits_outcome_after_ten_seconds(tmp_path: Path) -> None:
-    """See journal/one-commit-point.md."""
-    read = "SELECT k FROM t ORDER BY k"
-    with Cluster(tmp_path, "--gateways", 2, "--coordinators", 1, workers=2) as cluster:
-        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (0)")
-        with cluster.connect() as session:
-            for statement in ["SET statement_timeout = '2s'", "BEGIN", "INSERT INTO t VALUES (1)"]:
-                session.execute(statement)
-            cluster.kill("coordinator-0", signal.SIGSTOP)
-            try:
-                with pytest.raises(psycopg.Error):
-                    session.execute("COMMIT")
-                # The promise is about the time that has passed.
-                time.sleep(11)
-                told = cluster.sql(read, gateway=1)
-            finally:
-                cluster.kill("coordinator-0", signal.SIGCONT)
-        patiently(lambda: cluster.sql("INSERT INTO t VALUES (2)"))
-        assert cluster.sql(read) == [*told, (2,)]
+class Pooler(Relay):
+    """Keeps its connection to the gateway when its client hangs up."""
+
+    def carry(self, source: socket.socket, sink: socket.socket) -> None:
+        with suppress(OSError):
+            while data := source.recv(1 << 16):
+                if data != b"X\0\0\0\4":
+                    sink.sendall(data)
+        self.released.wait()
+
+
+@known_wrong("a gateway goes on with a commit if its client's hang-up does not reach it")
+def test_a_look_is_final_although_a_pooler_hides_the_hang_up(tmp_path: Path) -> None:
+    """See journal/announced-commits.md."""
+    with Cluster(tmp_path, "--coordinators", 1, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        pooler = Pooler(urlsplit(cluster.sql_urls[0]).netloc.rpartition("@")[2])
+        session = psycopg.connect(cluster.sql_urls[0], port=pooler.server.getsockname()[1], autocommit=True)
+        state = f"SELECT state FROM pg_stat_activity WHERE pid = {session.info.backend_pid}"
+        session.execute("BEGIN; INSERT INTO s VALUES (1)")
+        cluster.kill("coordinator-0", signal.SIGSTOP)
+        try:
+            session.pgconn.send_query(b"COMMIT")
+            session.close()
+            told = cluster.sql("SELECT k FROM s")
+        finally:
+            cluster.kill("coordinator-0", signal.SIGCONT)
+        eventually(lambda: cluster.sql(state) == [("idle",)])
+        pooler.released.set()
+        should_be(cluster.sql("SELECT k FROM s"), told)
+
+
+@known_wrong("a commit takes a step of its own for each view that it builds")
+def test_a_commit_whose_view_cannot_be_built_leaves_nothing(cluster: Cluster) -> None:
+    """See journal/commits-that-build-views.md."""
+    cluster.sql("CREATE TABLE t (k INT); CREATE MATERIALIZED VIEW stopped WITH (memory_limit = '1 GB') AS SELECT k FROM t")
+    cluster.sql("INSERT INTO t VALUES (1); ALTER MATERIALIZED VIEW stopped SET (memory_limit = '1 B')")
+    cluster.await_rows("SELECT state FROM skewproof.views WHERE view = 'stopped'", [("suspended",)])
+    with pytest.raises(psycopg.Error, match="suspended"):
+        cluster.sql("INSERT INTO t VALUES (2); CREATE MATERIALIZED VIEW unbuildable AS SELECT k FROM stopped")
+    should_be(cluster.sql("SELECT k FROM t ORDER BY k"), [(1,)])

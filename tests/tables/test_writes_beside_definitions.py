@@ -170,7 +170,7 @@ def test_a_late_gateway_commits_nothing_under_a_name_that_has_passed_on(cluster:
     assert cluster.sql("SELECT * FROM old_costs") == [(1, 10, 20)]
 
 
-def test_a_commit_whose_client_hung_up_keeps_its_turn(cluster: Cluster) -> None:
+def test_a_commit_whose_client_has_left_unnoticed_keeps_its_turn(cluster: Cluster) -> None:
     fill = "INSERT INTO left_behind SELECT g, repeat(md5(g::text), 25) FROM generate_series({}, {}) g"
     cluster.sql("CREATE TABLE left_behind (k INT PRIMARY KEY, v TEXT)")
     session = cluster.connect()
@@ -178,9 +178,9 @@ def test_a_commit_whose_client_hung_up_keeps_its_turn(cluster: Cluster) -> None:
     session.pgconn.send_query(b"COMMIT")
     state = f"SELECT state FROM pg_stat_activity WHERE pid = {session.info.backend_pid}"
     eventually(lambda: cluster.sql(state) != [("idle in transaction",)])
-    session.close()
     cluster.sql("INSERT INTO left_behind VALUES (1, 'newer')")
     cluster.await_rows("SELECT count(*) FROM left_behind", [(50_000,)])
+    session.close()
     assert cluster.sql("SELECT v FROM left_behind WHERE k = 1") == [("newer",)]
 
 

@@ -1,9 +1,12 @@
-//! The commit point of a transaction that writes to several relations, or has both records and definitions.
+//! The commit point of every transaction that has records.
 //!
 //! Its records are first staged in their partitions, unseen (see `stages.rs` in `input`). One entry of this
-//! log then commits them all, with its definitions, unless their deadline has passed. From the next cut on
+//! log then commits them all, with its definitions, unless their deadline has passed, their relations have
+//! changed, or the entry's announcement is void (see `announcements.rs`). From the next cut on
 //! it is *entering*: routers append the entries that end its stages, and no cut moves any of its partitions
 //! until they have read them all. So a version has all of its records or none.
+//!
+//! A commit of one stage that depends on nothing else *ends alone*: at once, and holding no partition back.
 //!
 //! Every SERIALIZABLE transaction that has records commits here, and only if no other has written to what it
 //! read since its version. So they have the effect of running one by one, in the order of this log.
@@ -12,8 +15,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use skewproof_query::Stream;
 
 use crate::{ControlState, Cut, Version};
+
+/// A stage's deadline is this far ahead when it is made or renewed. The rows of a gateway that fails cannot
+/// be updated for so long.
+pub const STAGE_LIFETIME_MICROS: i64 = 10_000_000;
 
 /// A transaction whose records are staged.
 #[derive(Clone, Serialize, Deserialize)]
@@ -27,6 +35,31 @@ pub struct Commit {
     /// Present if it is SERIALIZABLE.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub reads: Option<Reads>,
+    /// If no definitions come with it, its relations as its gateway last checked them. Format 27 named none.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub targets: Vec<Target>,
+    /// Set if it has one stage, no definitions and no `reads`. Format 27 did not log such commits.
+    #[serde(default)]
+    pub ends_alone: bool,
+}
+
+/// A stream or table that must still have its name, and have gained no column.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Target {
+    name: String,
+    id: u64,
+    slots_used: usize,
+}
+
+impl Target {
+    /// The stream as it is now.
+    pub fn of(stream: &Stream) -> Self {
+        Self {
+            name: stream.name.clone(),
+            id: stream.id,
+            slots_used: stream.slots_used(),
+        }
+    }
 }
 
 /// What a SERIALIZABLE transaction has read.
@@ -58,17 +91,52 @@ pub struct Commits {
     /// By a stream's id, the first version that holds the last SERIALIZABLE commit to enter it.
     #[serde(default)]
     serialized: Arc<BTreeMap<u64, Version>>,
+    /// The stages of the commits that end alone.
+    #[serde(default)]
+    alone: Vec<StageId>,
+    /// The stages whose deadlines have been moved, and have yet to pass.
+    #[serde(default)]
+    renewed: Vec<(StageId, i64)>,
 }
 
 impl Commits {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.entering.is_empty()
+        self.waiting.is_empty() && self.entering.is_empty() && self.alone.is_empty()
     }
 
     /// Whether one of them has this stage.
     pub fn has(&self, stage: &StageId) -> bool {
-        (self.waiting.iter().chain(&self.entering)).any(|it| it.stages.contains(stage))
+        self.stages().any(|it| it == stage)
+    }
+
+    /// The stages of all of them.
+    pub fn stages(&self) -> impl Iterator<Item = &StageId> {
+        let joint = (self.waiting.iter().chain(&self.entering)).flat_map(|it| &it.stages);
+        joint.chain(&self.alone)
+    }
+
+    /// The stages that may end now, each by itself.
+    pub fn alone(&self) -> &[StageId] {
+        &self.alone
+    }
+
+    /// The deadline of a stage that was made with the `first`.
+    pub fn deadline_micros(&self, stage: StageId, first: i64) -> i64 {
+        let renewed = self.renewed.iter().find(|it| it.0 == stage);
+        renewed.map_or(first, |it| it.1)
+    }
+
+    /// A router may have discarded a stage whose deadline has passed, so nothing brings that back.
+    pub(crate) fn renew(&mut self, stage: StageId, first: i64, now_micros: i64) {
+        if self.deadline_micros(stage, first) >= now_micros {
+            self.renewed.retain(|it| it.0 != stage);
+            (self.renewed).push((stage, first.max(now_micros + STAGE_LIFETIME_MICROS)));
+        }
+    }
+
+    pub(crate) fn note_entered_alone(&mut self, stages: &[StageId]) {
+        self.alone.retain(|it| !stages.contains(it));
     }
 
     /// The stages that the next cut to move any of their partitions must all have let in.
@@ -91,7 +159,8 @@ impl Commits {
         unseen.any(|it| reads.streams.contains(&it))
     }
 
-    pub(crate) fn note_cut(&mut self) {
+    pub(crate) fn note_cut(&mut self, now_micros: i64) {
+        self.renewed.retain(|it| it.1 >= now_micros);
         if self.entering.is_empty() {
             self.entering = std::mem::take(&mut self.waiting);
         }
@@ -130,7 +199,12 @@ impl ControlState {
                 written.extend(commit.stages.iter().map(|it| it.stream));
                 is_current
             });
-            is_current && commit.deadline_micros >= self.clock_micros
+            let stands = |target: &Target| {
+                (self.catalog.stream(&target.name)).is_some_and(|it| Target::of(it) == *target)
+            };
+            is_current
+                && commit.deadline_micros >= self.clock_micros
+                && commit.targets.iter().all(stands)
         })
     }
 
@@ -142,6 +216,9 @@ impl ControlState {
                 birth.clone_from(cut);
             }
         }
-        self.commits.waiting.push(Arc::new(commit));
+        match commit.ends_alone {
+            true => self.commits.alone.extend(commit.stages),
+            false => self.commits.waiting.push(Arc::new(commit)),
+        }
     }
 }

@@ -18,6 +18,8 @@ use crate::{Command, ControlState, OwnerEdits, Premise, SharingChange, Turn, Vie
 
 /// The code of the answer to a definition that was compiled against another state. It has had no effect.
 pub const OUTDATED: &str = "40001";
+/// The SQLSTATE of a statement that may have taken effect, wholly or in part.
+pub const OUTCOME_UNKNOWN: &str = "08007";
 
 /// Statements that one gateway logs together. Either all of them take effect, or none does.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -29,6 +31,9 @@ pub struct Definitions {
     /// The transactions whose staged records take effect with them.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub commits: Vec<crate::Commit>,
+    /// The number of the [announcement](crate::Announced) that must still be open. Format 27 had none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub announcement: Option<u64>,
 }
 
 /// All that one statement does.
@@ -74,7 +79,11 @@ impl ControlState {
             statements,
             turn,
             commits,
+            announcement,
         } = definitions;
+        if announcement.is_some_and(|it| !self.announcements.close(it)) {
+            return Err(SqlError::new(crate::VOID, "the announcement is void"));
+        }
         if !self.may_commit(&commits) {
             return Err(SqlError::new(OUTDATED, "a commit has come too late"));
         }

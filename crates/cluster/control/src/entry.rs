@@ -104,6 +104,12 @@ pub enum Command {
     LogFilter(crate::FilterPiece),
     /// Says how far a gateway's sinks have got.
     SinksReached(Vec<crate::SinksReached>),
+    /// Says what a gateway is about to [define](Self::Define) or commit.
+    Announce(crate::Announcement),
+    /// Closes the announcements with these numbers, so that what they have yet to decide never takes effect.
+    Void(Vec<u64>),
+    /// Moves the deadline of a stage, which was staged with this one, unless it has passed.
+    RenewStage(crate::StageId, i64),
 }
 
 /// A set of changes from a coordinator. They take effect together, and only if the coordinator is
@@ -189,6 +195,8 @@ pub enum Change {
     Lag(ViewId, LagChange),
     /// The cut that follows holds all the records of the commits that were [entering](crate::Commits::entering).
     CommitsEntered,
+    /// The cut that follows holds the records of these stages, whose commits [end alone](crate::Commit::ends_alone).
+    EnteredAlone(Vec<crate::StageId>),
     /// Defines the next version.
     Cut(Cut),
     /// Ends the replacement with this id. Its views take over at the version that this decision has

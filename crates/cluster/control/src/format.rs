@@ -20,7 +20,7 @@ use skewproof_query::stored_text::reading_format;
 
 /// The format of control entries. Raise it, once between two releases, when anything is stored that the
 /// earlier one would misread. That one then stops at the first such entry.
-pub const STORED: StoredFormat = StoredFormat(27);
+pub const STORED: StoredFormat = StoredFormat(28);
 /// The oldest format that is read without a migration.
 const OLDEST_READ: u8 = 26;
 

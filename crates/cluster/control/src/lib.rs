@@ -18,6 +18,7 @@
 //! 3. A cell's id is never reused. A cell starts empty at a logged version, and answers reads only
 //!    from a later logged version, by which all its earlier rows have arrived.
 
+mod announcements;
 mod audit;
 mod backups;
 mod bases;
@@ -70,14 +71,15 @@ mod turns;
 mod unreadable;
 mod widening;
 
+pub use announcements::{Announced, Announcement, VOID};
 pub use audit::Audit;
 pub use backups::BACKUP_LEASE;
 pub use bases::{Bases, Unchanged};
 pub use builds::Migration;
 pub use checkpoint::{Blob, Checkpoint, CheckpointPart, Extent, Saved, Subject, ViewCheckpoint};
 pub use checkpoints::{CheckpointChange, Doubt};
-pub use commits::{Commit, Commits, Reads, StageId};
-pub use definitions::{Definition, Definitions, OUTDATED};
+pub use commits::{Commit, Commits, Reads, STAGE_LIFETIME_MICROS, StageId, Target};
+pub use definitions::{Definition, Definitions, OUTCOME_UNKNOWN, OUTDATED};
 pub use deployments::Deployments;
 pub use derived::DerivedRows;
 pub use entry::{

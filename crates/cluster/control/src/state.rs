@@ -96,6 +96,9 @@ pub struct ControlState {
     /// The transactions that have committed, and whose records no version holds yet.
     #[serde(default)]
     pub commits: crate::Commits,
+    /// The commits and definitions that are about to be decided.
+    #[serde(default)]
+    pub(crate) announcements: crate::announcements::Announcements,
     /// Who has created which views.
     pub owners: Arc<Owners>,
     /// Which views are read from shared views.
@@ -330,6 +333,21 @@ impl ControlState {
                 let answer = self.define(definition);
                 self.remember(id, answer)
             }
+            Command::Announce(_) if self.executed.contains(&id) => Ok(()),
+            Command::Announce(announcement) => {
+                push_bounded(&mut self.executed, id, COMMANDS_KEPT);
+                self.announce(announcement);
+                Ok(())
+            }
+            Command::Void(numbers) => {
+                self.binding = self.mark;
+                (numbers.into_iter()).for_each(|it| _ = self.announcements.close(it));
+                Ok(())
+            }
+            Command::RenewStage(stage, deadline_micros) => {
+                (self.commits).renew(stage, deadline_micros, self.clock_micros);
+                Ok(())
+            }
             Command::Drain(name) => {
                 let answer = self.drain(&name);
                 self.remember(id, answer)
@@ -448,6 +466,7 @@ impl ControlState {
             Change::Lag(view, change) => self.change_lag(view, change),
             Change::AbortBuild { view, why } => self.abort_build(view, &why),
             Change::CommitsEntered => self.note_commits_entered(),
+            Change::EnteredAlone(stages) => self.commits.note_entered_alone(&stages),
             Change::Cut(cut) => self.cut(cut),
             Change::EndReplacement(id, verdict) => self.end_replacement(id, verdict),
             Change::Messages(version) => self.messages = version,
@@ -483,7 +502,8 @@ impl ControlState {
     }
 
     fn cut(&mut self, mut cut: Cut) {
-        self.commits.note_cut();
+        self.commits.note_cut(self.clock_micros);
+        self.announcements.close_lapsed(self.clock_micros);
         cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);
         self.advance_origin(&cut);

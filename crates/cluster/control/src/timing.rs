@@ -386,6 +386,13 @@ pub const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(10);
 pub const CHANNELS_HELD_FOR: Duration = Duration::from_secs(10);
 /// A statement fails if the control log has not answered in this time.
 pub const LOG_DEADLINE: Duration = Duration::from_secs(15);
+/// A statement that meets an undecided commit makes it void once it has been announced for this long.
+pub const ANNOUNCEMENT_AWAITED_FOR: Duration = Duration::from_secs(2);
+/// A reader that may ask about any relation waits this long for the commits that were decided before it came.
+/// It then does without their relations.
+pub const COMMITS_AWAITED_FOR: Duration = Duration::from_secs(5);
+/// How often a gateway moves the deadline of a stage that it still needs.
+pub const STAGE_RENEWAL_INTERVAL: Duration = Duration::from_secs(3);
 /// A gateway is not ready once versions have been cut for this long without reaching the workers.
 pub const UNDELIVERED_AFTER: Duration = Duration::from_secs(4);
 /// A router that has not found out in this time whether a view could be built again is asked anew.

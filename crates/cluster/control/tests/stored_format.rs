@@ -33,7 +33,7 @@ fn new_fields_new_variants_wider_integers_and_another_order_need_no_migration() 
     let stored = STORED.encode(&before::Change::Resize { view: 7, cells: 3 });
     assert_eq!(
         stored,
-        b"\x1b\x81\xa6Resize\x82\xa4view\x07\xa5cells\x03"[..]
+        b"\x1c\x81\xa6Resize\x82\xa4view\x07\xa5cells\x03"[..]
     );
     let expected = Change::Resize {
         reason: String::new(),
@@ -155,7 +155,7 @@ fn a_batch_of_definitions_takes_effect_whole_or_not_at_all() {
         let command = Command::Define(Definitions {
             statements,
             turn,
-            commits: Vec::new(),
+            ..Definitions::default()
         });
         let mut state = state.clone();
         state.apply(Entry::Command { id: 1, command }, b"an entry");
@@ -164,10 +164,11 @@ fn a_batch_of_definitions_takes_effect_whole_or_not_at_all() {
 }
 
 #[test]
-fn format_26_is_read_as_it_is_and_its_releases_refuse_what_this_one_writes() {
-    let released = skewproof_control::StoredFormat(26);
-    assert_eq!(STORED.decode::<u8>(&released.encode(&7)).unwrap(), 7);
-    assert_eq!(STORED.earlier_format(&released.encode(&7)), None);
+fn formats_26_and_27_are_read_as_they_are_and_their_releases_refuse_what_this_one_writes() {
+    for released in [26, 27].map(skewproof_control::StoredFormat) {
+        assert_eq!(STORED.decode::<u8>(&released.encode(&7)).unwrap(), 7);
+        assert_eq!(STORED.earlier_format(&released.encode(&7)), None);
+        assert!(released.decode::<u8>(&STORED.encode(&7)).is_err());
+    }
     assert_eq!(STORED.earlier_format(&[25]), Some(25));
-    assert!(released.decode::<u8>(&STORED.encode(&7)).is_err());
 }

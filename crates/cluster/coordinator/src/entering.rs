@@ -14,21 +14,25 @@ impl Entered {
         self.0.entry(stage).or_insert(offset);
     }
 
-    /// Holds back the partitions of the entering commits, or else returns the change that must precede `cut`.
-    pub fn restrain(&mut self, state: &ControlState, cut: &mut Cut) -> Option<Change> {
-        self.0.retain(|it, _| state.commits.has(it));
-        state.commits.entering().next()?;
-        let is_held = |stage: &StageId| {
+    /// Holds back the partitions of the entering commits that `cut` would not hold whole. Returns the changes
+    /// that must precede it.
+    pub fn restrain(&mut self, state: &ControlState, cut: &mut Cut) -> Vec<Change> {
+        let (commits, mut changes) = (&state.commits, Vec::new());
+        self.0.retain(|it, _| commits.has(it));
+        let is_held = |stage: &StageId, cut: &Cut| {
             (self.0.get(stage)).is_some_and(|end| *end <= cut.position(stage.partition).offset)
         };
-        if state.commits.entering().all(is_held) {
-            return Some(Change::CommitsEntered);
-        }
-        for stage in state.commits.entering() {
-            if let Some(position) = cut.positions.get_mut(stage.partition as usize) {
-                *position = state.newest_position(stage.partition);
+        if commits.entering().all(|it| is_held(it, cut)) {
+            changes.extend(commits.entering().next().map(|_| Change::CommitsEntered));
+        } else {
+            for stage in commits.entering() {
+                if let Some(position) = cut.positions.get_mut(stage.partition as usize) {
+                    *position = state.newest_position(stage.partition);
+                }
             }
         }
-        None
+        let alone = Vec::from_iter((commits.alone().iter().copied()).filter(|it| is_held(it, cut)));
+        changes.extend((!alone.is_empty()).then_some(Change::EnteredAlone(alone)));
+        changes
     }
 }

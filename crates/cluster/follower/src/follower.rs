@@ -32,6 +32,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::SeqCst;
 
 use anyhow::Context;
 use skewproof_control::{
@@ -256,8 +257,9 @@ impl Follower {
         );
         self.control.endpoint.speak(active);
         let mark = self.state.mark;
-        if answer.as_ref().map(|(id, _)| *id) == self.catching_up {
-            self.catching_up = None;
+        let answered = answer.as_ref().map(|(id, _)| *id);
+        if (self.catching_up.take_if(|id| answered == Some(*id))).is_some() {
+            self.control.times_caught_up.fetch_add(1, SeqCst);
         }
         for (lost_prefixes, is_found) in &mut self.lost_prefixes {
             *is_found |= *lost_prefixes == mark;

@@ -1,10 +1,12 @@
 //! A node's handle on the control log: the newest state, and the way to log a command.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
 
 use skewproof_control::{
-    Answer, Command, ControlState, Entry, Lacking, Loss, Position, STORED, ViewId, timing,
+    Answer, Command, ControlState, Entry, Lacking, Loss, OUTCOME_UNKNOWN, Position, STORED, ViewId,
+    timing,
 };
 use skewproof_log::{Log, LogError, Partition};
 use skewproof_net::{Endpoint, lock};
@@ -28,6 +30,8 @@ pub struct Control {
     pub(crate) first_chain: Arc<Mutex<Option<u32>>>,
     pub(crate) commands: Arc<Mutex<BTreeMap<u64, oneshot::Sender<Answer>>>>,
     pub(crate) new_views: Arc<Mutex<NewViews>>,
+    /// How often the follower has caught up. Each time, it may have passed the answers to commands.
+    pub(crate) times_caught_up: Arc<AtomicU64>,
 }
 
 impl Control {
@@ -42,6 +46,7 @@ impl Control {
             first_chain: Arc::default(),
             commands: Arc::default(),
             new_views: Arc::default(),
+            times_caught_up: Arc::default(),
         };
         (control.clone(), Follower::new(control))
     }
@@ -113,7 +118,11 @@ impl Control {
 
     /// Logs `command`, and returns its answer once the follower has applied it. It retries without
     /// a time limit.
+    ///
+    /// The state recognises only recent repeats. So if the follower may have passed the first answer, a
+    /// refusal may be that of a repeat, and becomes [`OUTCOME_UNKNOWN`].
     pub async fn command(&self, command: Command) -> Answer {
+        let times_caught_up = self.times_caught_up.load(SeqCst);
         let id = self.endpoint.unique();
         let entry = Entry::Command { id, command };
         let (sender, receiver) = oneshot::channel();
@@ -122,11 +131,20 @@ impl Control {
             commands.retain(|_, waiting| !waiting.is_closed());
             commands.insert(id, sender);
         }
-        tokio::select! {
+        let mut answer = tokio::select! {
             biased;
             Ok(answer) = receiver => answer,
             never = self.keep_appending(entry) => match never {},
+        };
+        if let Err(refusal) = &mut answer
+            && self.times_caught_up.load(SeqCst) != times_caught_up
+        {
+            refusal.code = OUTCOME_UNKNOWN.into();
+            refusal.message = "the statement may have taken effect: this node lost its place in \
+                the control log meanwhile"
+                .into();
         }
+        answer
     }
 
     /// Does the work of a marker without appending one, by asking where the log ends and reading up to

@@ -1,35 +1,19 @@
 //! A control log that an earlier build wrote is refused, and is left as that build can read it.
 
+mod support;
+
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use skewproof_control::{Node, Role};
 use skewproof_follower::Control;
 use skewproof_log::{Log, MemoryLog, Partition, Partitions};
-use skewproof_net::{Endpoint, Machine, Note, Outbound};
-use tokio::sync::{mpsc, watch};
+
+use crate::support::endpoint;
 
 /// A marker with the id 1, in format 7.
 const MARKER: &[u8] = &[7, 2, 1, 0];
 const ENTRIES: u64 = 4;
-
-fn endpoint() -> Endpoint {
-    let node = Node {
-        name: "router".into(),
-        incarnation: 1,
-        role: Role::Router,
-        address: "router".into(),
-    };
-    let machine = Machine {
-        outbound: Outbound::new(None),
-        is_shared: false,
-        own: (node.address.clone(), mpsc::channel(1).0),
-        witnessed: None,
-        notes: watch::channel(Note::default()).0,
-    };
-    Endpoint::new(node, &[], Arc::new(machine))
-}
 
 #[tokio::test]
 async fn it_is_refused_before_anything_is_appended_whether_or_not_it_is_trimmed() {

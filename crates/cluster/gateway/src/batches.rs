@@ -5,16 +5,17 @@
 //! earlier ones lead to, and so its outcome, even an error, holds only if the batch takes effect.
 //! Gateways race each other, and one that has lost twice gets a [`Turn`].
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{
-    Answer, Command, Commit, ControlState, Definition, Definitions, OUTDATED, Owner, Turn, timing,
-};
-use skewproof_query::SqlError;
+use skewproof_control::{ControlState, Definition, OUTDATED, Owner, Turn, timing};
+use skewproof_query::{Catalog, SqlError};
 use tokio::runtime::{Handle, RuntimeFlavor};
-use tokio::sync::{Mutex, MutexGuard, Notify, oneshot};
+use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::deciding::{Records, Share};
 use crate::{Client, Submission, unavailable};
 
 /// For at most this long, a batch waits for the owners who were queuing when it was opened.
@@ -35,9 +36,28 @@ struct Batch {
     /// What its definitions lead to.
     state: ControlState,
     opened_at: Instant,
-    statements: Vec<Definition>,
-    commits: Vec<Commit>,
-    waiting: Vec<oneshot::Sender<Answer>>,
+    /// The catalog that it began with.
+    base: Arc<Catalog>,
+    /// The first has definitions.
+    shares: Vec<Share>,
+}
+
+/// The ids of the streams and tables that are dropped, renamed or altered on the way to `after`.
+fn altered_streams(before: &Catalog, after: &Catalog) -> BTreeSet<u64> {
+    let is_changed = |old: &&Arc<_>| {
+        let old: &Arc<skewproof_query::Stream> = old;
+        (after.stream(&old.name)).is_none_or(|it| !Arc::ptr_eq(it, old) && it != old)
+    };
+    let replaced = after
+        .replacements()
+        .iter()
+        .filter_map(|it| it.stream.as_ref());
+    (before
+        .streams()
+        .filter(is_changed)
+        .chain(replaced)
+        .map(|it| it.id))
+    .collect()
 }
 
 /// Runs `work`, which may take seconds, without holding up the other tasks of this thread.
@@ -68,34 +88,35 @@ impl Client {
         &self,
         author: Option<&Owner>,
         submission: &Submission,
-        attempt: impl Fn(&ControlState) -> Result<(Vec<Definition>, Option<Commit>, T), SqlError>,
+        attempt: impl Fn(&ControlState) -> Result<(Vec<Definition>, Option<Records>, T), SqlError>,
     ) -> Result<T, SqlError> {
         loop {
+            submission.check_connected()?;
             let turn = self.turn_of(author).await?;
             let mut open = self.lock_unless_outage(&self.0.batches.open).await?;
             let mut batch = match open.take() {
                 Some(batch) => batch,
                 None => self.new_batch().await?,
             };
+            let (mut share, answer) = Share::new(submission);
             let outcome = aside(|| {
-                let (definitions, commit, outcome) = attempt(&batch.state)?;
+                let (definitions, records, outcome) = attempt(&batch.state)?;
                 if !definitions.is_empty() {
                     let mut next = batch.state.clone();
                     (definitions.iter()).try_for_each(|it| next.change_catalog(it.clone()))?;
                     let last_id = batch.state.catalog.last_id;
-                    (commit.iter()).for_each(|it| next.commit(it.clone(), last_id));
+                    (records.iter()).for_each(|it| next.commit(it.commit.clone(), last_id));
                     submission.begin();
                     batch.state = next;
-                    batch.statements.extend(definitions);
-                    batch.commits.extend(commit);
+                    (share.definitions, share.records) = (definitions, records);
                 }
                 Ok(outcome)
             });
-            if batch.statements.is_empty() {
+            let has_logged = !share.definitions.is_empty();
+            if batch.shares.is_empty() && !has_logged {
                 return outcome;
             }
-            let (sender, answer) = oneshot::channel();
-            batch.waiting.push(sender);
+            batch.shares.push(share);
             *open = Some(batch);
             self.0.batches.opened.notify_one();
             drop((open, turn));
@@ -103,20 +124,10 @@ impl Client {
             match answer.await.map_err(stopped)? {
                 Err(refusal) if refusal.code == OUTDATED => {}
                 // A statement that logged nothing need not doubt its outcome.
-                Err(_) if !submission.has_begun() => drop(self.fresh_state().await?),
+                Err(_) if !has_logged => drop(self.fresh_state().await?),
                 answer => return answer.and(outcome),
             }
         }
-    }
-
-    /// Returns once the log has answered every definition that has joined a batch so far.
-    pub(crate) async fn until_batch_is_answered(&self) {
-        let (sender, answer) = oneshot::channel();
-        match &mut *self.0.batches.open.lock().await {
-            Some(batch) => batch.waiting.push(sender),
-            None => return,
-        }
-        let _ = answer.await;
     }
 
     async fn new_batch(&self) -> Result<Batch, SqlError> {
@@ -127,11 +138,10 @@ impl Client {
         let state = ControlState::clone(&control.state());
         crate::halted(&state)?;
         Ok(Batch {
+            base: state.catalog.clone(),
             state,
             opened_at: Instant::now(),
-            statements: Vec::new(),
-            commits: Vec::new(),
-            waiting: Vec::new(),
+            shares: Vec::new(),
         })
     }
 
@@ -144,20 +154,13 @@ impl Client {
             let mut open = batches.open.lock().await;
             let Some(batch) = open.take() else { continue };
             let length = timing::SHORTEST_TURN + 2 * batch.opened_at.elapsed();
-            let definitions = Definitions {
-                statements: batch.statements,
-                commits: batch.commits,
-                turn: has_lost.then(|| Turn {
-                    gateway: self.0.endpoint.node().name.clone(),
-                    micros: length.min(timing::LONGEST_TURN).as_micros() as i64,
-                }),
-            };
-            let answer = self.command(Command::Define(definitions)).await;
-            has_lost = answer.as_ref().is_err_and(|it| it.code == OUTDATED);
-            for statement in batch.waiting {
-                // A statement that has been cancelled needs no answer.
-                let _ = statement.send(answer.clone());
-            }
+            let turn = has_lost.then(|| Turn {
+                gateway: self.0.endpoint.node().name.clone(),
+                micros: length.min(timing::LONGEST_TURN).as_micros() as i64,
+            });
+            let altered = altered_streams(&batch.base, &batch.state.catalog);
+            let answer = self.decide(batch.shares, altered, turn).await;
+            has_lost = answer.is_err_and(|it| it.code == OUTDATED);
         }
     }
 

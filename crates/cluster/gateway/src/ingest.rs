@@ -158,11 +158,10 @@ impl Client {
     /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
     /// come by a channel to a table where the last record wins do not overtake each other.
     pub async fn submit_confirmed(&self, records: Posted, via: Via) -> Result<Submitted, Refusal> {
-        if let Some(commits) = self.unfinished_in(records.request.stream) {
-            Box::pin(commits.until_ended(self))
-                .await
-                .map_err(|it| Refusal::Overloaded(it.message))?;
-        }
+        let stream = records.request.stream;
+        (self.after_announcements(self.0.control.state(), |it| it.altered.contains(&stream)))
+            .await
+            .map_err(|it| Refusal::Overloaded(it.message))?;
         let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, via);
         Ok(Submitted {
             is_confirmed: true,

@@ -25,6 +25,7 @@ mod batches;
 mod connections;
 mod copies;
 mod credit;
+mod deciding;
 mod defining;
 mod dropping;
 mod duplicates;
@@ -37,6 +38,7 @@ mod lag;
 mod lanes;
 mod markers;
 mod memory;
+mod outcomes;
 mod overload;
 mod pins;
 mod pools;
@@ -63,7 +65,7 @@ use futures::future::{BoxFuture, FutureExt};
 pub use ingest::{Posted, Submitted};
 pub use overload::Carried;
 use skewproof_control::{Command, ControlState, Version, timing};
-pub use skewproof_control::{Owner, Reads};
+pub use skewproof_control::{OUTCOME_UNKNOWN, Owner, Reads};
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
@@ -90,7 +92,7 @@ pub use crate::sinks::{Alert, Pairs, Receivers, SinkChange, SinkProgress, Undeli
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
-pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
+pub use crate::submission::Submission;
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
 pub use crate::transaction::{
@@ -122,10 +124,14 @@ struct Shared {
     markers: MarkerQueue,
     /// The same for saved records. It may be the same queue.
     confirmations: MarkerQueue,
-    /// The writes that their commits no longer wait for.
-    abandoned: transaction::Writes,
-    /// Those of all commits, until they are in the log or void.
-    appending: transaction::Writes,
+    /// Takes the commits that have only records, and are ready to be decided.
+    undecided: mpsc::UnboundedSender<deciding::Share>,
+    /// Takes the numbers of the announcements that statements have waited for long enough.
+    overdue: mpsc::UnboundedSender<Vec<u64>>,
+    /// The decided stages that a reader has given up waiting for.
+    stuck_stages: Mutex<Vec<skewproof_control::StageId>>,
+    /// The commits whose stages have yet to be appended.
+    appending: transaction::Line,
     /// The newest version that this gateway knows, and when it learnt of it.
     newest: Mutex<(Version, Instant)>,
     /// The same for the newest version that every worker has received.
@@ -220,6 +226,8 @@ impl Client {
         let pins = Pins::new(endpoint.clone(), control.clone());
         let (polls, poll_tasks) = Polls::new();
         let pools = Pools::new();
+        let (undecided, commits) = mpsc::unbounded_channel();
+        let (overdue, announcements) = mpsc::unbounded_channel();
         let shared = Shared {
             endpoint,
             control,
@@ -241,14 +249,18 @@ impl Client {
             crowds: lanes::Crowds::default(),
             topic_check: OnceLock::new(),
             find_owner: OnceLock::new(),
-            abandoned: transaction::Writes::default(),
-            appending: transaction::Writes::default(),
+            undecided,
+            overdue,
+            stuck_stages: Mutex::default(),
+            appending: transaction::Line::default(),
         };
         let client = Self(Arc::new(shared));
         let tasks = [
             client.clone().listen(follower, inbox).boxed(),
             marking.map(|_| Ok(())).boxed(),
             client.clone().log_batches().map(Ok).boxed(),
+            client.clone().decide_commits(commits).map(Ok).boxed(),
+            client.clone().make_void(announcements).map(Ok).boxed(),
             client.clone().renew_views().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
@@ -293,9 +305,11 @@ impl Client {
         }
     }
 
-    /// The control state, at least as new as when this was called.
+    /// The control state, at least as new as when this was called. No definition that had been given up by
+    /// then takes effect later.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
         let (state, _) = self.after_marker(Need::Read, Instant::now()).await?;
+        let state = self.after_announcements(state, |it| it.defines).await?;
         Ok(self.after_any_fall(state).await)
     }
 
@@ -379,8 +393,9 @@ impl Client {
 
     /// Holds the newest version of every view, or the next if some of them skip that.
     pub async fn snapshot(&self) -> Result<Snapshot, SqlError> {
-        self.fresh_state().await?;
-        self.pin_current(|_| Pinned::Everything).await
+        let awaited = self.await_all_commits(self.fresh_state().await?).await?;
+        let snapshot = self.pin_current(|_| Pinned::Everything).await?;
+        Ok(snapshot.without_relations_of(awaited))
     }
 
     /// A version of what `choose` finds that is no older than the newest which this gateway knows.
@@ -412,6 +427,7 @@ impl Client {
         Snapshot {
             client: self.clone(),
             pin: Arc::new(self.0.pins.pin_newest(choose)),
+            in_doubt: Vec::new(),
         }
     }
 
@@ -437,7 +453,7 @@ impl Client {
 
     /// Reads at the newest version or, if a fault ends that one, at a later one.
     pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
-        self.fresh_state().await?;
+        (self.after_commits(self.fresh_state().await?, &read.rows().view)).await?;
         (self.unless_lagging(&read.rows().view, self.read_newest(read))).await
     }
 

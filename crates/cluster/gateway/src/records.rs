@@ -82,6 +82,7 @@ impl Drop for Errand {
 impl Snapshot {
     /// The records of this version that `asked` reads from a stream, or its aggregate of them.
     pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
+        self.check_not_in_doubt(&asked.rows().view)?;
         self.with_retries(|| async { self.check_no_half_commit(&asked.rows().view) })
             .await?;
         let cut = self.pin.state.cut_after(self.version().saturating_sub(1));
@@ -92,7 +93,7 @@ impl Snapshot {
 impl Client {
     /// The same at the newest version, which no view has to keep meanwhile.
     pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
-        self.fresh_state().await?;
+        (self.after_commits(self.fresh_state().await?, &asked.rows().view)).await?;
         (self.until_rows_match_catalog(&|_| crate::Pinned::Everything)).await?;
         let cut = self.0.control.state().cuts.back().cloned();
         self.records_at(asked, cut.as_deref()).await

@@ -67,6 +67,8 @@ pub struct Cost {
 pub struct Snapshot {
     pub(super) client: Client,
     pub(super) pin: Arc<Pin>,
+    /// The streams that it cannot answer for, since it lacks a commit that was decided before it was asked for.
+    pub(super) in_doubt: Vec<u64>,
 }
 
 impl Snapshot {
@@ -109,6 +111,7 @@ impl Snapshot {
 
     /// Reads at this version.
     pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+        self.check_not_in_doubt(&read.rows().view)?;
         let (view, reading) = (&read.rows().view, self.with_retries(|| self.try_read(read)));
         let outcome = self.client.unless_lagging(view, reading).await;
         // A detached view has lost this version, and its reader should be told why. One that is only
@@ -160,7 +163,7 @@ impl Snapshot {
     }
 
     pub(super) async fn try_read(&self, read: Read<'_>) -> Result<Fetched, ReadError> {
-        let Self { client, pin } = self;
+        let Self { client, pin, .. } = self;
         // The view may have been replaced since the statement was bound, or since this version.
         let rebound = pin.state.catalog.rebind(read.rows())?;
         let (rows, state) = (

@@ -6,24 +6,45 @@
 
 use std::sync::{Arc, Mutex};
 
+use skewproof_control::OUTCOME_UNKNOWN;
 use skewproof_net::lock;
 use skewproof_query::SqlError;
 
-/// The SQLSTATE of a statement that may have taken effect, wholly or in part.
-pub const OUTCOME_UNKNOWN: &str = "08007";
+/// Says whether a client has closed its connection, as of the call.
+type HasHungUp = Arc<dyn Fn() -> bool + Send + Sync>;
 
-/// Whether a statement has handed anything to the log. Clones share the answer, so it outlives the
-/// future that runs the statement.
+/// Whether a statement has handed anything to the log, and whether its client is still there. Clones share
+/// the answers, so they outlive the future that runs the statement.
 #[derive(Clone, Default)]
-pub struct Submission(Arc<Mutex<State>>);
+pub struct Submission(Arc<Mutex<State>>, Option<HasHungUp>);
 
 #[derive(Default)]
 struct State {
     has_begun: bool,
     replacement: Option<u64>,
+    times_void: u32,
 }
 
 impl Submission {
+    /// For the first statement of a connection. Nothing of it is decided once `has_hung_up` is true.
+    pub fn watching(has_hung_up: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self(Arc::default(), Some(Arc::new(has_hung_up)))
+    }
+
+    /// Moves on to the connection's next statement, and returns that of the last.
+    pub fn advance(&mut self) -> Self {
+        Self(std::mem::take(&mut self.0), self.1.clone())
+    }
+
+    /// Fails if the client has hung up, since it may by now have looked, and gone on elsewhere.
+    pub(crate) fn check_connected(&self) -> Result<(), SqlError> {
+        let why = "nothing was saved: the client closed its connection before the commit";
+        match self.1.as_ref().is_some_and(|has_hung_up| has_hung_up()) {
+            true => Err(SqlError::new("08006", why)),
+            false => Ok(()),
+        }
+    }
+
     /// Call this before the statement's first append.
     pub(crate) fn begin(&self) {
         lock(&self.0).has_begun = true;
@@ -37,6 +58,13 @@ impl Submission {
     /// Whether the statement has appended, or begun to.
     pub fn has_begun(&self) -> bool {
         lock(&self.0).has_begun
+    }
+
+    /// Notes that a reader has made its announcement void, and says how often that has happened.
+    pub(crate) fn count_void(&self) -> u32 {
+        let mut state = lock(&self.0);
+        state.times_void += 1;
+        state.times_void
     }
 
     /// Notes the id of the replacement that its latest definition would begin.

@@ -175,7 +175,7 @@ impl PartitionReader {
     /// Whether a logged cut is waiting for more of this partition, or the next waits for a stage's end in it.
     pub fn is_behind(&self, control: &ControlState) -> bool {
         (control.head() > self.version && self.ready_cut(control).is_none())
-            || crate::stages::entering(control, self.partition, self.newest()).any(|it| !it.1)
+            || crate::stages::is_end_awaited(control, self.partition, self.newest())
     }
 
     pub fn uncut_records(&self) -> usize {

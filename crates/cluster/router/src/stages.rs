@@ -1,7 +1,6 @@
 //! Ends the stages that the control log has committed, and those whose deadlines have passed.
 //!
-//! The control log commits nothing after its deadline, so two routers never ask for opposite ends. A stage
-//! that only its gateway decides races with its deadline, and the earlier entry in the partition counts.
+//! The control log commits and renews nothing after its deadline, so two routers never ask for opposite ends.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -17,19 +16,21 @@ use skewproof_net::{Endpoint, Notice};
 
 use crate::intake::Intake;
 
-/// The entering stages of a partition, each with whether it has ended in `read`.
-pub fn entering<'a>(
-    state: &'a ControlState,
-    partition: u32,
-    read: &'a PartitionState,
-) -> impl Iterator<Item = (StageId, bool)> {
+/// The stages that the control log has committed, and whose ends are due.
+fn due(state: &ControlState) -> impl Iterator<Item = &StageId> {
+    state.commits.entering().chain(state.commits.alone())
+}
+
+/// Whether a committed stage has ended in `read`, which is of its partition.
+fn has_ended(state: &ControlState, stage: &StageId, read: &PartitionState) -> bool {
     // The newest cut holds each stage, so one that is not staged after that has ended.
-    let is_past = read.position.offset >= state.newest_position(partition).offset;
-    let own = (state.commits.entering()).filter(move |it| it.partition == partition);
-    own.map(move |own| {
-        let is_staged = read.claims.staged().iter().any(|it| it.stage.id == own.id);
-        (*own, is_past && !is_staged)
-    })
+    read.position.offset >= state.newest_position(stage.partition).offset
+        && !(read.claims.staged().iter()).any(|it| it.stage.id == stage.id)
+}
+
+/// Whether no cut can move this partition until a stage has ended in `read`.
+pub fn is_end_awaited(state: &ControlState, partition: u32, read: &PartitionState) -> bool {
+    (state.commits.entering()).any(|it| it.partition == partition && !has_ended(state, it, read))
 }
 
 pub struct Stages {
@@ -68,9 +69,10 @@ impl Stages {
                     stream,
                     id,
                 };
-                if state.commits.entering().any(|it| *it == stage) {
+                let first = staged.stage.deadline_micros;
+                if due(state).any(|it| *it == stage) {
                     self.end(stage, true, state);
-                } else if staged.stage.deadline_micros < state.clock_micros
+                } else if state.commits.deadline_micros(stage, first) < state.clock_micros
                     && !state.commits.has(&stage)
                 {
                     self.end(stage, false, state);
@@ -83,8 +85,9 @@ impl Stages {
     pub fn report(&self, state: &ControlState, intake: &Intake) {
         let mut entered: Vec<(StageId, Position)> = Vec::new();
         for (&partition, reader) in &intake.readers {
-            let ended = entering(state, partition, reader.newest()).filter(|it| it.1);
-            entered.extend(ended.map(|(stage, _)| (stage, reader.position())));
+            let ended = due(state)
+                .filter(|it| it.partition == partition && has_ended(state, it, reader.newest()));
+            entered.extend(ended.map(|stage| (*stage, reader.position())));
         }
         if let Some((leader, _)) = state.leader.as_ref().filter(|_| !entered.is_empty()) {
             let report = self.endpoint.encode_notice(Notice::Entered(entered));

@@ -108,10 +108,11 @@ impl Marker {
 
     /// Like [`Client::read`], but uses what is kept, and keeps the read if it is worth that.
     pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        let state = (self.client).after_commits(self.state.clone(), &read.rows().view);
         let poll = Poll {
             client: &self.client,
             asker,
-            version: self.state.head(),
+            version: state.await?.head(),
             snapshot: None,
         };
         (self
@@ -153,6 +154,7 @@ impl Client {
 impl Snapshot {
     /// Like [`Snapshot::read`], but uses what is kept, and keeps the read if it is worth that.
     pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        self.check_not_in_doubt(&read.rows().view)?;
         let poll = Poll {
             client: &self.client,
             asker,

@@ -4,21 +4,16 @@
 //! beforehand. Each happens wholly or not at all, whatever fails. Once one has been taken, the only error is
 //! [`OUTCOME_UNKNOWN`].
 //!
-//! | a group of | is decided by |
-//! |---|---|
-//! | one definition | its entry in the control log |
-//! | records for one table in which a key's last put wins | the end of their stage, in their partition |
-//! | records for any other one relation | their entry, since it can replace nothing if it lands late |
-//! | anything more, or records of a SERIALIZABLE transaction | one entry in the control log, as `joint.rs` says |
+//! One entry of the control log decides each group, as `deciding.rs` says. Only the running statement tries
+//! again, so nothing new is attempted once its client has had an answer, or has hung up.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use arrow::array::RecordBatch;
 use futures::future::{OptionFuture, try_join_all};
 use skewproof_control::{ControlState, Reads, timing};
-use skewproof_input::{Guard, MAX_RECORDS_BYTES, Producer, Receipt, Records, Refusal, Verdict};
+use skewproof_input::{MAX_RECORDS_BYTES, Producer, Records, Refusal};
 use skewproof_net::lock;
 use skewproof_query::{Defined, SqlError};
 use tokio::time::{Instant, sleep};
@@ -26,18 +21,13 @@ use tokio::time::{Instant, sleep};
 use super::conflicts::{Condition, outdated_reads};
 use super::draft::Definition;
 use super::joint::{Joint, note_created};
+use super::line::InLine;
 use super::order::{Step, in_groups};
-use super::staging::{Part, Staged, Terms, last_put_wins};
-use super::unfinished::{InLine, Underway};
-use super::written::Written;
+use super::staging::{Part, Terms};
 use super::{Changes, Held, Targets, Turns, UNSAVED, unsaved};
 use crate::ingest::{Deletions, only_deletes};
-use crate::submission::outcome_unknown;
 use crate::{Client, OUTCOME_UNKNOWN, Submission, unavailable};
 
-/// A stage's deadline is this far ahead, and a microsecond further for each byte of its group. The rows of a
-/// gateway that fails cannot be updated for so long.
-const STAGE_ALLOWANCE: Duration = Duration::from_secs(10);
 /// How often a group is staged, if it misses its deadline or other definitions come between.
 const MAX_ATTEMPTS: u32 = 12;
 
@@ -55,8 +45,6 @@ struct Commit<'a> {
     in_line: Option<InLine>,
     /// What those steps have created.
     created: Targets,
-    /// Of the records that are saved, and that reads may not see yet.
-    receipt: Option<(Receipt, Underway)>,
 }
 
 impl Changes {
@@ -128,7 +116,6 @@ impl Changes {
             submission,
             steps_taken: 0,
             created: Targets::new(),
-            receipt: None,
         };
         commit.check_reads(&self.0.client.0.control.state())?;
         for group in groups {
@@ -136,7 +123,7 @@ impl Changes {
             outcome.map_err(|error| commit.explain(error))?;
         }
         drop(memory);
-        commit.until_visible().await
+        Ok(())
     }
 
     /// Takes the place of a commit of one step at once. Any other might hold it for as long as a view is built.
@@ -195,8 +182,6 @@ impl Commit<'_> {
     }
 
     async fn take(&mut self, group: Vec<Step>) -> Result<(), SqlError> {
-        // A cut may hold a later entry of one partition, and lack an earlier one of another.
-        self.until_visible().await?;
         let (mut definitions, mut parts) = (Vec::new(), Vec::new());
         for step in group {
             match step {
@@ -215,16 +200,13 @@ impl Commit<'_> {
         }
         let steps = definitions.len() + parts.len();
         let mut unbuilt = Vec::new();
-        match (&definitions[..], &mut parts[..]) {
+        match (&definitions[..], &parts[..]) {
             ([], []) => {}
             ([definition], []) => {
                 let (sql, targets) = (&definition.sql, &definition.targets | &self.created);
                 let defining =
                     (self.changes).define_and_follow(sql, Some(&targets), self.submission);
                 note_created(&mut self.created, &Box::pin(defining).await?);
-            }
-            ([], [(_, part)]) if self.reads.is_none() && !last_put_wins(&part.written.stream) => {
-                Box::pin(self.append(part)).await?
             }
             _ => unbuilt = Box::pin(self.stage_and_decide(&definitions, parts)).await?,
         }
@@ -250,27 +232,6 @@ impl Commit<'_> {
         }
     }
 
-    /// Saves a part in one entry.
-    async fn append(&mut self, part: &mut Part) -> Result<(), SqlError> {
-        self.check_versioned(part).await?;
-        let (client, written) = (&self.changes.0.client, &part.written);
-        let catalog = client.fresh_catalog().await.map_err(unsaved)?;
-        let stream = written.target(&catalog)?;
-        self.in_line = Some(client.wait_in_line(part.in_line.take(), stream).await?);
-        let may_wait = written.extent.bytes > MAX_RECORDS_BYTES || self.steps_taken > 0;
-        let batches = std::mem::take(&mut part.batches);
-        self.receipt = Some(match &part.condition {
-            Some(condition) => {
-                Box::pin(self.save_if(written, condition, batches, may_wait)).await?
-            }
-            None => {
-                let records = requests(stream.id, client.unnumbered_producer(), batches);
-                self.save(written, &records, may_wait).await?
-            }
-        });
-        Ok(())
-    }
-
     /// Takes a group whose records are staged, each part after so many of its definitions. Returns once reads
     /// see those records, with what the definitions have done.
     async fn stage_and_decide(
@@ -285,6 +246,7 @@ impl Commit<'_> {
         let fills_new = !definitions.is_empty() && parts.iter().any(|it| it.1.written.is_new);
         let _filling = OptionFuture::from(fills_new.then(|| client.0.batches.filling.lock())).await;
         for attempt in 0..MAX_ATTEMPTS {
+            self.submission.check_connected()?;
             let skipped_ids = u64::from(2 * attempt).pow(3);
             let plan = Joint::plan(changes, (definitions, &self.created), &parts, skipped_ids);
             let (joint, mut staged) = (plan.await?, Vec::new());
@@ -292,129 +254,42 @@ impl Commit<'_> {
                 is_joint: !definitions.is_empty() || parts.len() > 1 || self.reads.is_some(),
                 last_id: joint.last_id(),
                 may_wait: bytes > MAX_RECORDS_BYTES || self.steps_taken > 0,
-                allowance: (STAGE_ALLOWANCE + Duration::from_micros(bytes as u64)) * (attempt + 1),
             };
             for ((_, part), stream) in parts.iter_mut().zip(joint.streams()) {
                 self.check_versioned(part).await?;
                 staged.push(Box::pin(part.stage(client, stream, terms, self.turns)).await?);
             }
-            if terms.is_joint {
-                let cut = staged.iter().map(|it| client.until_visible(it.receipt));
-                try_join_all(cut).await.map_err(unsaved)?;
-            }
-            // The names may have passed to others during any wait.
-            let catalog = client.fresh_catalog().await.map_err(unsaved)?;
-            for ((_, part), staged) in parts.iter().zip(&staged).filter(|_| definitions.is_empty())
+            let cut = staged.iter().map(|it| client.until_visible(it.receipt));
+            try_join_all(cut).await.map_err(unsaved)?;
+            let records = parts
+                .iter()
+                .map(|it| it.1.written.extent.records as u64)
+                .sum();
+            let reads = self.reads.as_ref();
+            match joint
+                .decide(&parts, staged.into(), reads, self.submission)
+                .await
             {
-                if part.written.target(&catalog)?.id != staged.id.stream {
-                    return Err(super::altered_meanwhile(&part.written.stream.name));
+                Ok(Some(defined)) => {
+                    client.count_records(records, None);
+                    return Ok(defined);
                 }
-            }
-            if let Some(defined) = self.decide(joint, staged, terms).await? {
-                return Ok(defined);
+                Err(error) if error.code == OUTCOME_UNKNOWN => {
+                    client.count_records(records, Some(&Refusal::Unknown(error.message.clone())));
+                    return Err(error);
+                }
+                refused => {
+                    if self.steps_taken == 0 {
+                        self.submission.withdraw();
+                    }
+                    refused?;
+                }
             }
             self.check_reads(&*client.fresh_state().await.map_err(unsaved)?)?;
         }
         Err(unsaved(unavailable(
             "the commit was overtaken again and again",
         )))
-    }
-
-    /// `None` if it has had no effect, and may be tried again.
-    async fn decide(
-        &self,
-        joint: Joint,
-        mut staged: Vec<Staged>,
-        terms: Terms,
-    ) -> Result<Option<Vec<Defined>>, SqlError> {
-        let records = staged.iter().map(|it| it.records).sum();
-        self.submission.begin();
-        let outcome = match staged.pop_if(|_| !terms.is_joint) {
-            Some(only) => {
-                let entering = self.changes.decide_and_follow(|answer| only.enter(answer));
-                entering.await.map(|has_entered| has_entered.then(Vec::new))
-            }
-            None => {
-                (self
-                    .changes
-                    .decide_and_follow(|answer| joint.decide(staged, self.reads.clone(), answer)))
-                .await
-            }
-        };
-        match &outcome {
-            Ok(Some(_)) => self.client().count_records(records, None),
-            Err(error) if error.code == OUTCOME_UNKNOWN => {
-                let refusal = Refusal::Unknown(error.message.clone());
-                self.client().count_records(records, Some(&refusal));
-            }
-            _ if self.steps_taken == 0 => self.submission.withdraw(),
-            _ => {}
-        }
-        outcome
-    }
-
-    /// Sends the records until routers let them in, or `condition` is found false.
-    async fn save_if(
-        &mut self,
-        written: &Written,
-        condition: &Condition,
-        batches: Vec<RecordBatch>,
-        may_wait: bool,
-    ) -> Result<(Receipt, Underway), SqlError> {
-        let (client, table) = (&self.changes.0.client, condition.stream.id);
-        let mut records = requests(table, Producer::Guarded(Guard::Continued), batches);
-        loop {
-            records[0].producer = Producer::Guarded(self.turns.guard(condition).await);
-            let (receipt, underway) = self.save(written, &records, may_wait).await?;
-            if client.verdict(receipt).await.map_err(outcome_unknown)? == Verdict::Unchanged {
-                self.turns.finish(table);
-                return Ok((receipt, underway));
-            }
-            underway.finish();
-            if self.steps_taken == 0 {
-                self.submission.withdraw();
-            }
-            self.turns.take(client, condition).await?;
-        }
-    }
-
-    /// Overload refuses a few records at once. Many wait a while, since they are costly to send again,
-    /// and the cause is often the statement before. So do those that others have gone ahead of.
-    async fn save(
-        &mut self,
-        written: &Written,
-        records: &[Records],
-        may_wait: bool,
-    ) -> Result<(Receipt, Underway), SqlError> {
-        let patience = Patience::new();
-        loop {
-            // The names may have passed to others during any wait.
-            let stream = written.target(&self.client().catalog())?.id;
-            let in_line = self
-                .in_line
-                .take()
-                .unwrap_or_else(|| self.client().line_up(stream));
-            self.submission.begin();
-            match self
-                .changes
-                .save_and_follow(records.to_vec(), in_line)
-                .await
-            {
-                Err(Refusal::Overloaded(_)) if may_wait && patience.wait().await => {}
-                outcome => return outcome.map_err(refused),
-            }
-        }
-    }
-
-    async fn until_visible(&mut self) -> Result<(), SqlError> {
-        if let Some((receipt, underway)) = self.receipt.take() {
-            (self.client().until_visible(receipt).await).map_err(|error| {
-                let message = format!("the rows are saved, but cannot be read: {}", error.message);
-                SqlError::new(OUTCOME_UNKNOWN, message)
-            })?;
-            underway.finish();
-        }
-        Ok(())
     }
 
     /// The commit's error, given that of its next step.
@@ -457,11 +332,10 @@ pub(super) fn requests(stream: u64, producer: Producer, batches: Vec<RecordBatch
     }))
 }
 
+/// The error of a commit whose records were not staged.
 pub(super) fn refused(refusal: Refusal) -> SqlError {
-    match refusal {
-        Refusal::Overloaded(why) => unsaved(SqlError::new("53000", why)),
-        Refusal::Unknown(why) => {
-            SqlError::new(OUTCOME_UNKNOWN, format!("the rows may be saved: {why}"))
-        }
-    }
+    unsaved(match refusal {
+        Refusal::Overloaded(why) => SqlError::new("53000", why),
+        Refusal::Unknown(why) => unavailable(why),
+    })
 }

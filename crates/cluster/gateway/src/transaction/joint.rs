@@ -1,5 +1,5 @@
-//! Takes several steps of a commit at once: it stages their records, and one control entry then commits
-//! those together with the definitions (see `commits.rs` in `control`).
+//! Has one control entry commit a group's staged records, together with its definitions (see `commits.rs`
+//! in `control`).
 //!
 //! Records for a relation that the commit creates are staged under the id that it will get. If another
 //! session takes that id first, they are staged again under one that is further ahead.
@@ -7,8 +7,7 @@
 use std::sync::Arc;
 
 use skewproof_control::{
-    Checked, Command, Commit, ControlState, Cut, Definition as Logged, Definitions, OUTDATED,
-    Reads, timing,
+    Checked, Commit, ControlState, Cut, Definition as Logged, OUTDATED, Reads, Target, timing,
 };
 use skewproof_define::compile;
 use skewproof_query::{Catalog, Defined, SqlError, Stream, TopicStart};
@@ -16,14 +15,13 @@ use tokio::time::timeout;
 
 use super::draft::Definition;
 use super::staging::{Part, Staged};
-use super::unfinished::Answering;
-use super::{Changes, Targets, check_targets, unsaved};
+use super::{Changes, Targets, altered_meanwhile, check_targets, unsaved};
+use crate::deciding::Records;
 use crate::pins::Pinned;
 use crate::submission::outcome_unknown;
-use crate::{Client, OUTCOME_UNKNOWN, Submission, dropping, halted, unavailable};
+use crate::{Client, Submission, dropping, halted, unavailable};
 
 /// The definitions that take effect together, and what is known of them before they are logged.
-#[derive(Clone)]
 pub(super) struct Joint {
     changes: Changes,
     definitions: Vec<Arc<Definition>>,
@@ -188,78 +186,87 @@ impl Joint {
     /// Logs the commit, and answers once reads see all of it. The answer is `None` if it has had no effect,
     /// and can be planned and staged again.
     pub async fn decide(
-        self,
-        mut staged: Vec<Staged>,
-        reads: Option<Reads>,
-        mut answer: Answering<Option<Vec<Defined>>>,
-    ) {
-        staged
-            .iter_mut()
-            .for_each(|it| it.is_discarded_on_drop = false);
-        let (client, stages) = (
-            &self.changes.0.client,
-            Vec::from_iter(staged.iter().map(|it| it.id)),
-        );
-        let deadline = staged.iter().map(|it| it.deadline_micros).min();
-        let commit = deadline.map(|deadline_micros| Commit {
-            stages: stages.clone(),
-            deadline_micros,
-            defined_after: self.cut.clone(),
-            reads,
-        });
-        let is_over = |state: &ControlState| !stages.iter().any(|it| state.commits.has(it));
-        let control = &client.0.control;
-        match self.log(commit).await {
-            Ok(Some(defined)) => {
-                // The answer may have come before the state that gave it.
-                let entering = async {
-                    client.fresh_state().await?;
-                    halted(&*control.until(|it| is_over(it) || it.halted.is_some()).await)
-                };
-                match entering.await {
-                    Ok(()) => return answer.send(Ok(Some(defined))),
-                    Err(error) => answer.send(Err(outcome_unknown(error))),
-                }
+        &self,
+        parts: &[(usize, Part)],
+        staged: Arc<[Staged]>,
+        reads: Option<&Reads>,
+        submission: &Submission,
+    ) -> Result<Option<Vec<Defined>>, SqlError> {
+        let client = &self.changes.0.client;
+        let records = |state: &ControlState| {
+            let commit = Commit {
+                stages: staged.iter().map(|it| it.id).collect(),
+                deadline_micros: staged.iter().map(|it| it.deadline_micros(state)).min()?,
+                defined_after: self.cut.clone(),
+                reads: reads.cloned(),
+                targets: Vec::new(),
+                ends_alone: self.definitions.is_empty() && staged.len() == 1 && reads.is_none(),
+            };
+            let staged = staged.clone();
+            Some(Records { commit, staged })
+        };
+        let defined = match self.definitions.is_empty() {
+            true => self.log_records(parts, records, submission).await?,
+            false => self.log_definitions(records, submission).await?,
+        };
+        if defined.is_some() {
+            let is_over = |state: &ControlState| !staged.iter().any(|it| state.commits.has(&it.id));
+            // An answer to definitions may come before the state that gave it.
+            if !self.definitions.is_empty() {
+                client.fresh_state().await.map_err(outcome_unknown)?;
             }
-            Err(error) if error.code == OUTCOME_UNKNOWN => answer.send(Err(error)),
-            refused => {
-                staged
-                    .iter_mut()
-                    .for_each(|it| it.is_discarded_on_drop = true);
-                return answer.send(refused);
-            }
+            let state = (client.0.control).until(|it| is_over(it) || it.halted.is_some());
+            halted(&*state.await).map_err(outcome_unknown)?;
         }
-        let is_late = |state: &ControlState| deadline.is_none_or(|it| it < state.clock_micros);
-        control
-            .until(|it| (is_late(it) && is_over(it)) || it.halted.is_some())
-            .await;
+        Ok(defined)
     }
 
-    async fn log(&self, commit: Option<Commit>) -> Result<Option<Vec<Defined>>, SqlError> {
+    async fn log_records(
+        &self,
+        parts: &[(usize, Part)],
+        records: impl Fn(&ControlState) -> Option<Records>,
+        submission: &Submission,
+    ) -> Result<Option<Vec<Defined>>, SqlError> {
         let client = &self.changes.0.client;
-        if self.definitions.is_empty() {
-            let command = Command::Define(Definitions {
-                commits: Vec::from_iter(commit),
-                ..Definitions::default()
-            });
-            return match client.command(command).await {
-                Err(refusal) if refusal.code == OUTDATED => Ok(None),
-                answer => answer.map(|()| Some(Vec::new())),
-            };
+        loop {
+            submission.check_connected()?;
+            let state = client.0.control.state();
+            halted(&state)?;
+            let mut records = records(&state).expect("a group is never empty");
+            for ((_, part), stage) in parts.iter().zip(&records.commit.stages) {
+                // The name may have passed to another during any wait.
+                let stream = part.written.target(&state.catalog)?;
+                if stream.id != stage.stream {
+                    return Err(altered_meanwhile(&stream.name));
+                }
+                records.commit.targets.push(Target::of(stream));
+            }
+            if !state.may_commit(std::slice::from_ref(&records.commit)) {
+                return Ok(None);
+            }
+            match client.commit_records(records, submission).await {
+                Err(refusal) if refusal.code == OUTDATED => {}
+                answer => return answer.map(|()| Some(Vec::new())),
+            }
         }
+    }
+
+    async fn log_definitions(
+        &self,
+        records: impl Fn(&ControlState) -> Option<Records>,
+        submission: &Submission,
+    ) -> Result<Option<Vec<Defined>>, SqlError> {
         let attempt = |state: &ControlState| {
-            let is_late = !state.may_commit(commit.as_slice());
+            let records = records(state);
+            let is_late =
+                (records.iter()).any(|it| !state.may_commit(std::slice::from_ref(&it.commit)));
             Ok(match self.compile_all(state)?.filter(|_| !is_late) {
-                Some((logged, defined)) => (logged, commit.clone(), Some(defined)),
+                Some((logged, defined)) => (logged, records, Some(defined)),
                 None => (Vec::new(), None, None),
             })
         };
-        (client.log_together(
-            self.changes.0.author.as_ref(),
-            &Submission::default(),
-            attempt,
-        ))
-        .await
+        let (client, author) = (&self.changes.0.client, self.changes.0.author.as_ref());
+        client.log_together(author, submission, attempt).await
     }
 }
 

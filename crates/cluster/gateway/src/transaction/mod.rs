@@ -6,14 +6,15 @@
 //!
 //! `draft.rs` gives the catalog as the transaction sees it, and `own_rows.rs` the rows that it has
 //! written to a table. `writer.rs` adds records, `written.rs` keeps them, and `commit.rs` saves all,
-//! with `staging.rs` and `joint.rs` for what must take effect together.
-//! `unfinished.rs` follows the records of a commit that has ended without knowing their fate.
+//! with `staging.rs` and `joint.rs` for its records, and `line.rs` for their order on this gateway.
+//! `unfinished.rs` has a session wait for a change of a table's columns that it has given up.
 
 mod commit;
 mod conflicts;
 mod draft;
 mod hold;
 mod joint;
+mod line;
 mod order;
 mod own_rows;
 mod staging;
@@ -36,10 +37,11 @@ pub use self::draft::Draft;
 use self::draft::{Definition, Tried};
 pub(crate) use self::draft::{Targets, check_targets};
 pub use self::hold::Hold;
+pub(crate) use self::line::Line;
 pub use self::own_rows::{OwnRecord, OwnRows};
+pub(crate) use self::staging::Staged;
 pub use self::turns::Turns;
 pub use self::unfinished::Unfinished;
-pub(crate) use self::unfinished::Writes;
 pub use self::writer::Writer;
 use self::written::{Extent, Written};
 use crate::Client;
@@ -56,7 +58,8 @@ struct Shared {
     /// `None` stands for an administrator.
     author: Option<Owner>,
     held: Mutex<Held>,
-    abandoned: Writes,
+    /// The ids of the replacements that are [unfinished](Unfinished).
+    abandoned: Mutex<Vec<u64>>,
 }
 
 #[derive(Default)]
@@ -100,7 +103,7 @@ impl Client {
             user: user.to_owned(),
             author,
             held: Mutex::default(),
-            abandoned: Writes::default(),
+            abandoned: Mutex::default(),
         }))
     }
 }

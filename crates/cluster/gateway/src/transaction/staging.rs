@@ -1,31 +1,34 @@
-//! Stages one relation's records in their partition, and ends a stage that needs no others.
+//! Stages one relation's records in their partition, and keeps them there until their commit is decided.
 //!
 //! The `input` crate's `stages.rs` has the rules that routers apply. Nothing is saved by staging, so every
-//! error up to there is a clean one. A stage that is dropped is discarded.
+//! error up to there is a clean one. A stage is renewed for as long as it is held, and discarded when it is
+//! dropped, unless it may have been committed.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use arrow::array::RecordBatch;
-use skewproof_control::{StageId, timing};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use skewproof_control::{Command, ControlState, STAGE_LIFETIME_MICROS, StageId, timing};
 use skewproof_follower::home_of;
 use skewproof_input::{
-    Claim, Guard, Producer, Receipt, Records, Refusal, RequestId, Stage, Stamp, Verdict,
-    key_hashes, stage_ending,
+    Claim, Guard, Producer, Receipt, Records, Refusal, Stage, Stamp, Verdict, key_hashes,
+    stage_ending,
 };
 use skewproof_log::{Log, Partition};
 use skewproof_query::{SqlError, Stream};
+use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use super::commit::{Patience, refused, requests};
 use super::conflicts::{Condition, conflict};
+use super::line::InLine;
 use super::turns::{MAX_CONTENDING, PAUSE};
-use super::unfinished::{Answering, InLine};
 use super::written::Written;
 use super::{Turns, unsaved};
 use crate::ingest::{Deletions, only_deletes};
-use crate::submission::outcome_unknown;
-use crate::{Client, halted, unavailable};
+use crate::{Client, halted};
 
 /// One relation's share of a commit.
 pub(super) struct Part {
@@ -39,29 +42,28 @@ pub(super) struct Part {
 /// How a commit's parts are staged.
 #[derive(Clone, Copy)]
 pub(super) struct Terms {
-    /// Whether the control log will decide them.
+    /// Whether they enter together with other records or definitions, or in a serial order.
     pub is_joint: bool,
     /// Streams with greater ids have yet to be created.
     pub last_id: u64,
     /// Whether to wait for overload to pass.
     pub may_wait: bool,
-    /// The time until a stage's deadline.
-    pub allowance: Duration,
 }
 
 /// Records that wait in their partition.
-pub(super) struct Staged {
+pub(crate) struct Staged {
     client: Client,
     pub id: StageId,
-    pub deadline_micros: i64,
+    first_deadline_micros: i64,
     pub receipt: Receipt,
-    pub records: u64,
-    /// Must be cleared before anything is sent that could let them enter.
-    pub is_discarded_on_drop: bool,
+    appended: Shared<BoxFuture<'static, Result<Receipt, Refusal>>>,
+    /// Must be set before anything is sent that could commit them, and may be cleared once that is refused.
+    pub may_be_committed: AtomicBool,
+    _renewing: JoinSet<()>,
 }
 
 /// Whether a late record could replace a newer one in this stream.
-pub(super) fn last_put_wins(stream: &Stream) -> bool {
+fn last_put_wins(stream: &Stream) -> bool {
     (stream.table.as_ref()).is_some_and(|it| it.is_ordered() && !it.key.is_empty())
 }
 
@@ -108,10 +110,9 @@ impl Part {
                 Some(condition) => Some(turns.guard(condition).await),
                 None => None,
             };
-            let allowance = terms.allowance.as_micros() as i64;
             let stage = Stage {
                 id: client.0.endpoint.unique(),
-                deadline_micros: client.0.control.state().clock_micros + allowance,
+                deadline_micros: client.0.control.state().clock_micros + STAGE_LIFETIME_MICROS,
                 guard,
                 key_slots: key_slots.clone(),
                 keys: keys.clone(),
@@ -120,15 +121,12 @@ impl Part {
                 is_early: stream.id > terms.last_id,
             };
             let (is_judged, started) = (stage.is_judged(), Instant::now());
-            let mut staged = match self.append(client, stream, stage).await {
+            let staged = match self.append(client, stream, stage).await {
                 Ok(staged) => staged,
                 Err(Refusal::Overloaded(_)) if terms.may_wait && patience.wait().await => continue,
                 Err(refusal) => {
                     client.count_records(self.written.extent.records as u64, Some(&refusal));
-                    return Err(match refusal {
-                        Refusal::Unknown(why) => unsaved(unavailable(why)),
-                        overloaded => refused(overloaded),
-                    });
+                    return Err(refused(refusal));
                 }
             };
             drop(in_line.take());
@@ -138,7 +136,7 @@ impl Part {
                 turns.finish(stream.id);
                 return Ok(staged);
             }
-            staged.is_discarded_on_drop = false;
+            staged.forget();
             match &self.condition {
                 _ if Instant::now() > deadline => return Err(conflict(stream)),
                 Some(condition) => turns.take(client, condition).await?,
@@ -180,88 +178,70 @@ impl Part {
         let records = requests(stream.id, producer, self.batches.clone());
         let records = Vec::from_iter([head].into_iter().chain(records));
         let saving = client.0.appender.submit(id.partition, records, false)?;
+        let mut renewing = JoinSet::new();
+        renewing.spawn(client.clone().keep_renewing(id, deadline_micros));
         let mut staged = Staged {
             client: client.clone(),
             id,
-            deadline_micros,
+            first_deadline_micros: deadline_micros,
             receipt: Receipt::default(),
-            records: self.written.extent.records as u64,
-            is_discarded_on_drop: true,
+            appended: saving.outcome().boxed().shared(),
+            may_be_committed: AtomicBool::new(false),
+            _renewing: renewing,
         };
-        staged.receipt = saving.outcome().await?;
+        staged.receipt = staged.appended.clone().await?;
         Ok(staged)
     }
 }
 
 impl Staged {
-    /// Lets the records enter, and answers once reads see them. The answer is `false` if the stage's deadline
-    /// came first, so that they never will.
-    pub async fn enter(mut self, mut answer: Answering<bool>) {
-        self.is_discarded_on_drop = false;
-        let (client, stamp) = (&self.client, self.client.stamp());
-        let entering = async {
-            let receipt = loop {
-                match client.end_stage(self.id, true, stamp).await {
-                    Ok(receipt) => break receipt,
-                    Err(error) => answer.send(Err(outcome_unknown(error))),
-                }
-                halted(&client.0.control.state())?;
-                sleep(timing::MAX_READ_RETRY_PAUSE).await;
-            };
-            client.until_visible(receipt).await?;
-            // A cut holds the entry, and no router can have discarded the stage before its deadline.
-            Ok(
-                client.0.control.state().clock_micros <= self.deadline_micros
-                    || client.verdict(receipt).await? == Verdict::Unchanged,
-            )
-        };
-        let outcome = entering.await.map_err(outcome_unknown);
-        answer.send(outcome);
+    pub fn deadline_micros(&self, state: &ControlState) -> i64 {
+        (state.commits).deadline_micros(self.id, self.first_deadline_micros)
+    }
+
+    /// For a stage that routers have turned away, and that so needs no end.
+    fn forget(self) {
+        self.may_be_committed.store(true, SeqCst);
     }
 }
 
 impl Drop for Staged {
     fn drop(&mut self) {
         let runtime = tokio::runtime::Handle::try_current().ok();
-        if let Some(runtime) = runtime.filter(|_| self.is_discarded_on_drop) {
-            let (client, id) = (self.client.clone(), self.id);
-            // If this is lost or comes too early, a router does it at the deadline.
-            runtime.spawn(async move { client.end_stage(id, false, client.stamp()).await });
+        if let Some(runtime) = runtime.filter(|_| !self.may_be_committed.load(SeqCst)) {
+            let (client, id, appended) = (self.client.clone(), self.id, self.appended.clone());
+            runtime.spawn(async move {
+                // An end that came before its stage would have no effect.
+                let _ = appended.await;
+                client.discard_stage(id).await;
+            });
         }
     }
 }
 
 impl Client {
-    fn stamp(&self) -> Stamp {
-        let now = self.0.endpoint.host().wall_micros();
-        Stamp {
-            id: self.0.endpoint.unique(),
-            time_micros: self.0.control.state().believable(now),
+    async fn keep_renewing(self, stage: StageId, first_deadline_micros: i64) {
+        loop {
+            sleep(timing::STAGE_RENEWAL_INTERVAL).await;
+            let renewal = Command::RenewStage(stage, first_deadline_micros);
+            // It is never refused. If it comes too late, so does the commit.
+            let _ = self.0.control.command(renewal).await;
         }
     }
 
-    /// It may be repeated with the same `stamp`, and then has the verdict of the first that lands.
-    async fn end_stage(
-        &self,
-        stage: StageId,
-        enters: bool,
-        stamp: Stamp,
-    ) -> Result<Receipt, SqlError> {
-        let StageId {
-            partition,
-            stream,
-            id,
-        } = stage;
-        let entry = stage_ending(stream, id, enters, stamp).map_err(SqlError::internal)?;
-        let appending = self.0.backlog.append(Partition::input(partition), entry);
-        Ok(Receipt {
-            partition,
-            offset: appending.await.map_err(|it| unavailable(it.to_string()))?,
-            request: RequestId {
-                entry: stamp.id,
-                stream,
-                index: 0,
-            },
-        })
+    /// If this fails, a router does it at the stage's deadline.
+    async fn discard_stage(&self, stage: StageId) {
+        let now = self.0.endpoint.host().wall_micros();
+        let stamp = Stamp {
+            id: self.0.endpoint.unique(),
+            time_micros: self.0.control.state().believable(now),
+        };
+        if let Ok(entry) = stage_ending(stage.stream, stage.id, false, stamp) {
+            let _ = (self
+                .0
+                .backlog
+                .append(Partition::input(stage.partition), entry))
+            .await;
+        }
     }
 }

@@ -12,7 +12,7 @@ use pgwire::messages::response::{
     CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus,
 };
 use pgwire::messages::startup::{BackendKeyData, ParameterStatus, SecretKey};
-use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration};
+use skewproof_gateway::{Client, OUTCOME_UNKNOWN, Registration, Submission};
 use skewproof_query::{SessionZone, SqlError};
 use skewproof_security::Rights;
 use skewproof_serve::{Account, Claim};
@@ -69,6 +69,7 @@ pub(super) async fn run(
     peer: SocketAddr,
     client: Client,
     engine: Engine,
+    submission: Submission,
 ) -> io::Result<()> {
     let Admitted {
         mut socket,
@@ -115,6 +116,7 @@ pub(super) async fn run(
         has_committed_early: false,
         yielded_at: Instant::now(),
     };
+    connection.session.submission = submission;
     let mut reason = tokio::select! {
         biased;
         () = registration.terminated() => {
@@ -197,7 +199,8 @@ impl Connection {
     }
 
     fn end_statement(&mut self) {
-        (self.session.submission, self.session.is_last) = Default::default();
+        self.session.submission.advance();
+        self.session.is_last = false;
     }
 
     /// Any other code would tell the client that its string has changed nothing.
@@ -363,7 +366,7 @@ impl Connection {
         match again {
             Some(command) if needs_commit && rest.iter().all(Command::is_read) => {
                 self.session.end_implicit_transaction().await?;
-                self.has_committed_early = std::mem::take(&mut self.session.submission).has_begun();
+                self.has_committed_early = self.session.submission.advance().has_begun();
                 self.run(command).await
             }
             _ => outcome,

@@ -8,6 +8,7 @@ mod cursor;
 mod expected;
 mod extended;
 mod frontend;
+mod hang_ups;
 mod login;
 mod numeric;
 mod report;
@@ -19,7 +20,7 @@ mod values;
 
 use std::io;
 
-use skewproof_gateway::Client;
+use skewproof_gateway::{Client, Submission};
 use skewproof_query::SqlError;
 use skewproof_security::{Accepted, ConnectionLimits, Gate, Listener};
 use tokio::net::TcpListener;
@@ -89,7 +90,9 @@ async fn attend(
     engine: Engine,
     gate: Option<Gate>,
 ) -> io::Result<()> {
-    let (socket, place) = (Socket::new(accepted.connection), accepted.place);
+    let connection = hang_ups::Watched::new(accepted.connection);
+    let submission = Submission::watching(connection.watch());
+    let (socket, place) = (Socket::new(connection), accepted.place);
     let admitted = tokio::select! {
         admitted = startup::handshake(socket, &place, &client, gate.as_ref()) => admitted?,
         () = place.expelled() => return Err(io::ErrorKind::TimedOut.into()),
@@ -98,7 +101,7 @@ async fn attend(
         return Ok(());
     };
     let known = gate.zip(admitted.user.clone());
-    let session = connection::run(admitted, accepted.peer, client, engine);
+    let session = connection::run(admitted, accepted.peer, client, engine, submission);
     let Some((gate, user)) = known else {
         return session.await;
     };
