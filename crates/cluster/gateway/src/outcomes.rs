@@ -17,6 +17,7 @@ use skewproof_query::{SqlError, View};
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
+use crate::pins::Pinned;
 use crate::remote::Provider;
 use crate::{Client, Snapshot, halted, unavailable};
 
@@ -115,18 +116,47 @@ impl Client {
     ) -> Result<Vec<StageId>, SqlError> {
         let state = self.after_announcements(marked, |_| true).await?;
         let stages = Vec::from_iter(state.commits.stages().copied());
+        self.await_unless_stuck(stages.clone()).await;
+        Ok(stages)
+    }
+
+    /// Waits for the records of the commits whose definitions a read of what `choose` finds already sees. A
+    /// snapshot that still lacks some [refuses their relations](Snapshot::check_no_half_commit).
+    pub(crate) async fn until_rows_match_catalog(
+        &self,
+        choose: &impl Fn(&ControlState) -> Pinned,
+    ) -> Result<(), SqlError> {
+        let state = self.0.control.state();
+        let behind = state.commits.behind_catalog().copied();
+        match choose(&state) {
+            Pinned::Input => {}
+            Pinned::Everything => self.await_unless_stuck(behind.collect()).await,
+            Pinned::View(view) => {
+                let beneath = state.layout.with_sources(view);
+                let is_read = |stage: &StageId| {
+                    (beneath.iter()).any(|it| it.logged_streams().contains(&stage.stream))
+                };
+                let stages = Vec::from_iter(behind.filter(is_read));
+                let entered = self.until_entered(&stages, timing::READ_DEADLINE).await;
+                entered.ok_or_else(|| unavailable(NOT_ENTERED))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits a while for those of `stages` that no earlier reader has found to be stuck.
+    async fn await_unless_stuck(&self, mut stages: Vec<StageId>) {
+        stages.retain(|it| !lock(&self.0.stuck_stages).contains(it));
         let patience = timing::with_grace(timing::COMMITS_AWAITED_FOR);
-        // Each reader need not find out anew that one is stuck.
-        let mut moving = stages.clone();
-        moving.retain(|it| !lock(&self.0.stuck_stages).contains(it));
-        if !moving.is_empty()
-            && Box::pin(self.until_entered(&moving, patience))
+        if !stages.is_empty()
+            && Box::pin(self.until_entered(&stages, patience))
                 .await
                 .is_none()
         {
-            lock(&self.0.stuck_stages).clone_from(&stages);
+            let (state, mut stuck) = (self.0.control.state(), lock(&self.0.stuck_stages));
+            stuck.retain(|it| state.commits.has(it) && !stages.contains(it));
+            stuck.extend(stages);
         }
-        Ok(stages)
     }
 
     async fn until_entered(

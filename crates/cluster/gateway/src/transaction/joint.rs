@@ -7,19 +7,17 @@
 use std::sync::Arc;
 
 use skewproof_control::{
-    Checked, Commit, ControlState, Cut, Definition as Logged, OUTDATED, Reads, Target, timing,
+    Checked, Commit, ControlState, Cut, Definition as Logged, OUTDATED, Reads, Target,
 };
 use skewproof_define::compile;
 use skewproof_query::{Catalog, Defined, SqlError, Stream, TopicStart};
-use tokio::time::timeout;
 
 use super::draft::Definition;
 use super::staging::{Part, Staged};
 use super::{Changes, Targets, altered_meanwhile, check_targets, unsaved};
 use crate::deciding::Records;
-use crate::pins::Pinned;
 use crate::submission::outcome_unknown;
-use crate::{Client, Submission, dropping, halted, unavailable};
+use crate::{Client, Submission, dropping, halted};
 
 /// The definitions that take effect together, and what is known of them before they are logged.
 pub(super) struct Joint {
@@ -274,33 +272,4 @@ impl Joint {
 pub(super) fn note_created(created: &mut Targets, defined: &Defined) {
     created.extend(defined.new_ids.iter().map(|id| (*id, None)));
     created.extend(&defined.added);
-}
-
-impl Client {
-    /// Waits for the records of the commits whose definitions a read of what `choose` finds already sees.
-    pub(crate) async fn until_rows_match_catalog(
-        &self,
-        choose: &impl Fn(&ControlState) -> Pinned,
-    ) -> Result<(), SqlError> {
-        let state = self.0.control.state();
-        let is_read = |stream: u64| match choose(&state) {
-            Pinned::Input => false,
-            Pinned::View(view) => (state.layout.views.get(&view))
-                .is_some_and(|it| it.reads_views() || it.view.streams().any(|it| it.id == stream)),
-            Pinned::Everything => true,
-        };
-        let awaited = Vec::from_iter(
-            state
-                .commits
-                .behind_catalog()
-                .filter(|it| is_read(it.stream)),
-        );
-        let has_entered = |now: &ControlState| {
-            now.halted.is_some() || !awaited.iter().any(|it| now.commits.has(it))
-        };
-        let entered = timeout(timing::READ_DEADLINE, self.0.control.until(has_entered)).await;
-        entered
-            .map(drop)
-            .map_err(|_| unavailable("a commit has yet to reach its tables"))
-    }
 }
