@@ -162,3 +162,20 @@ def test_another_session_can_tell_a_commits_outcome_while_no_version_is_made(tmp
                 cluster.kill("coordinator-0", signal.SIGCONT)
         patiently(lambda: cluster.sql("INSERT INTO t VALUES (2)"))
         assert cluster.sql(read) == [*told, (2,)]
+
+
+def test_a_large_commit_of_a_lost_gateway_fails_no_update(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--gateways", 2, "--no-restart", workers=1) as cluster, ThreadPoolExecutor(1) as pool:
+        cluster.sql("CREATE TABLE a (k INT PRIMARY KEY, v TEXT); CREATE TABLE b (v TEXT); INSERT INTO a VALUES (1, 'old')")
+        with cluster.connect(1) as session:
+            session.execute("BEGIN; INSERT INTO a SELECT i, repeat('x', 100000) FROM generate_series(1, 800) i")
+            session.execute("INSERT INTO b VALUES ('last stage')")
+            # A commit is decided only once a cut holds its stages.
+            cluster.kill("coordinator-0", signal.SIGSTOP)
+            committing = pool.submit(session.execute, "COMMIT")
+            eventually(lambda: any(b"last stage" in it.read_bytes() for it in (tmp_path / "log").rglob("*") if it.is_file()))
+            cluster.kill("gateway-1")
+            assert committing.exception()
+        cluster.kill("coordinator-0", signal.SIGCONT)
+        patiently(lambda: cluster.sql("UPDATE a SET v = v || ' row'"))
+        assert cluster.sql("SELECT v FROM a UNION ALL SELECT v FROM b") == [("old row",)]

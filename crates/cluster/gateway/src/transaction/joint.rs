@@ -17,7 +17,7 @@ use super::staging::{Part, Staged};
 use super::{Changes, Targets, altered_meanwhile, check_targets, unsaved};
 use crate::deciding::Records;
 use crate::submission::outcome_unknown;
-use crate::{Client, Submission, dropping, halted};
+use crate::{Submission, dropping, halted};
 
 /// The definitions that take effect together, and what is known of them before they are logged.
 pub(super) struct Joint {
