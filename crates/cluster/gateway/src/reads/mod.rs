@@ -161,6 +161,7 @@ impl Client {
 impl Snapshot {
     /// Like [`Snapshot::read`], but uses what is kept, and keeps the read if it is worth that.
     pub async fn poll(&self, read: Read<'_>, asker: &Asker) -> Result<Fetched, SqlError> {
+        self.check_not_in_doubt(&read.rows().view)?;
         if self.check_no_half_commit(&read.rows().view).is_err() {
             return Box::pin(self.read(read)).await;
         }
