@@ -1,11 +1,12 @@
 //! `skewproof credentials`, which makes a folder of them, and the flags that put one to use.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
 use clap::builder::BoolishValueParser;
 use skewproof_http::{HostPattern, Hosts};
+use skewproof_log::Brokers;
 use skewproof_security::{ConnectionLimits, Credentials, Rights, ViewQuota};
 
 use crate::{private, process};
@@ -14,6 +15,8 @@ const FIRST_USER: &str = "skewproof";
 const DEFAULT_MAX_CONNECTIONS: u32 = 30_000;
 /// Open files that clients cannot take: enough for links to and from 1,000 workers, and to the log.
 const FILES_FOR_THE_CLUSTER: usize = 2_500;
+const DAY: std::time::Duration = std::time::Duration::from_secs(86_400);
+const EXPIRY_WARNING_DAYS: u32 = 60;
 const WAIVER: &str = "--allow-unauthenticated-network";
 
 #[derive(clap::Subcommand)]
@@ -142,7 +145,7 @@ pub struct Security {
     // Gains a cluster on several machines without keys, and so without the 13 to 14% of CPU
     // efficiency that they cost. Off because any stranger could then read, write and drop
     // everything. Turn it on only in a closed network, as for a benchmark. See journal/security.md.
-    /// Listen beyond loopback without credentials. Whoever can connect can then do anything.
+    /// Listen beyond loopback without credentials, and use brokers there that ask for none. Whoever can connect can then do anything.
     #[arg(long, env = "SKEWPROOF_ALLOW_UNAUTHENTICATED_NETWORK", value_parser = BoolishValueParser::new())]
     allow_unauthenticated_network: bool,
     /// A file of librdkafka's name=value settings for TLS and SASL to Kafka.
@@ -189,6 +192,60 @@ impl Security {
             );
             tracing::warn!("anyone who can reach {ip} can read, change and drop everything");
         }
+        Ok(())
+    }
+
+    /// How to reach the log's brokers. Beyond loopback that takes TLS, from the credentials unless the settings for
+    /// Kafka name a protocol, or else the waiver.
+    pub fn brokers(&self, addresses: String) -> Result<Brokers> {
+        let mut brokers = Brokers::new(addresses, self.kafka_settings.as_deref())?;
+        let protocol = brokers
+            .settings
+            .iter()
+            .rfind(|it| it.0 == "security.protocol");
+        let is_secured = protocol.is_some_and(|it| !it.1.eq_ignore_ascii_case("plaintext"));
+        let is_loopback = |address: &str| {
+            let found = address
+                .trim()
+                .to_socket_addrs()
+                .or_else(|_| (address.trim(), 0).to_socket_addrs());
+            found.is_ok_and(|mut all| all.all(|it| it.ip().to_canonical().is_loopback()))
+        };
+        if is_secured
+            || self.allow_unauthenticated_network
+            || brokers.addresses.split(',').all(is_loopback)
+        {
+            return Ok(brokers);
+        }
+        let Some(folder) = self.folder().filter(|_| protocol.is_none()) else {
+            anyhow::bail!(
+                "refusing to use Kafka at {} without authentication: give --credentials DIR, as `scripts/kafka` was \
+                 given, or --kafka-settings with a security.protocol, or {WAIVER}",
+                brokers.addresses
+            );
+        };
+        brokers.settings.splice(..0, folder.kafka_settings());
+        Ok(brokers)
+    }
+
+    /// Warns each day once the node's certificate is about to expire.
+    pub fn watch_expiry(&self) -> Result<()> {
+        let Some(folder) = self.folder() else {
+            return Ok(());
+        };
+        let is_valid_in = folder.validity()?;
+        tokio::spawn(async move {
+            loop {
+                if let Some(days) = (1..=EXPIRY_WARNING_DAYS).find(|days| !is_valid_in(DAY * *days))
+                {
+                    tracing::warn!(
+                        "this node's certificate expires within {days} days, and other nodes will then refuse it: \
+                         renew it with `skewproof credentials node`, and restart the node"
+                    );
+                }
+                tokio::time::sleep(DAY).await;
+            }
+        });
         Ok(())
     }
 

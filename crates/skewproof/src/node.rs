@@ -251,13 +251,12 @@ impl Args {
     }
 
     fn source_topics(&self) -> Result<Topics> {
-        let (addresses, settings) = match &self.source_kafka {
-            Some(_) => (&self.source_kafka, &self.source_kafka_settings),
-            None => (&self.log.kafka, &self.security.kafka_settings),
+        let default_brokers = match (self.source_kafka.clone(), self.log.kafka.clone()) {
+            (Some(own), _) => Some(Brokers::new(own, self.source_kafka_settings.as_deref())?),
+            (None, of_log) => of_log.map(|it| self.security.brokers(it)).transpose()?,
         };
-        let brokers = |addresses| Brokers::new(addresses, settings.as_deref());
         Ok(Topics {
-            default_brokers: addresses.clone().map(brokers).transpose()?,
+            default_brokers,
             registry: (self
                 .schema_registry_settings
                 .as_deref()
@@ -319,7 +318,7 @@ impl LogArgs {
     pub async fn open(&self, security: &Security, create: bool) -> Result<Arc<dyn Log>> {
         let location = match self.kafka.clone() {
             Some(addresses) => Location::Kafka {
-                brokers: Brokers::new(addresses, security.kafka_settings.as_deref())?,
+                brokers: security.brokers(addresses)?,
                 prefix: self.kafka_prefix.clone(),
                 durability: Durability::declared_if(self.kafka_durable),
             },
@@ -357,6 +356,7 @@ async fn retry_while_unavailable<T>(attempt: impl AsyncFn() -> Result<T>) -> Res
 
 pub async fn run(args: Args) -> Result<()> {
     args.check_addresses()?;
+    args.security.watch_expiry()?;
     process::follow_parent()?;
     let told_to_stop = process::told_to_leave(args.presence.leave())?;
     let _lock = args.lock_file.as_deref().map(process::lock).transpose()?;

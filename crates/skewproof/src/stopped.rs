@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use skewproof_checkpoint::Store;
-use skewproof_log::{Brokers, Durability, Location, Log, LogError, Partitions};
+use skewproof_log::{Durability, Location, Log, LogError, Partitions};
 
 use crate::checkpoints::Checkpoints;
 use crate::credentials::Security;
@@ -83,7 +83,7 @@ impl StoppedCluster {
         };
         if let Some(addresses) = self.kafka.clone() {
             let location = Location::Kafka {
-                brokers: Brokers::new(addresses, self.security.kafka_settings.as_deref())?,
+                brokers: self.security.brokers(addresses)?,
                 prefix: prefix.unwrap_or("skewproof".into()),
                 durability: Durability::declared_if(self.kafka_durable),
             };

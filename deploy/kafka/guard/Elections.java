@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * <p>The chosen one may die before the request arrives, and Kafka would then take the next, which may be behind. No
  * check by the sender can rule that out, so one is added to the controller: it elects the first replica or nobody.
  */
-record Elections(Map<Integer, String> brokers) {
+record Elections(Map<Integer, String> brokers, Tls tls) {
     private static final Logger LOG = LoggerFactory.getLogger(Elections.class);
 
     /** Checks, at the last moment, that Kafka has this order of replicas and that the first is live. */
@@ -56,8 +56,8 @@ record Elections(Map<Integer, String> brokers) {
         List<Integer> order = new ArrayList<>(leaderless.replicas());
         order.remove(Integer.valueOf(winner));
         order.add(0, winner);
-        Map<String, Object> settings = Map.of(
-                "bootstrap.servers", brokers.get(winner), "request.timeout.ms", 1000, "default.api.timeout.ms", 1000);
+        Map<String, Object> settings = tls.forClientOf(brokers.get(winner));
+        settings.putAll(Map.of("request.timeout.ms", 1000, "default.api.timeout.ms", 1000));
         try (Admin admin = Admin.create(settings)) {
             reorder(admin, partition, order);
             check.confirm(order);

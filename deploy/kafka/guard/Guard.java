@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
  * entries. It takes the place of {@code kafka.Kafka}, with the same arguments. See docs/operating/kafka.md.
  *
  * <p>It needs two more settings, {@code skewproof.guards} and {@code skewproof.brokers}, each a list of
- * {@code id@host:port} for every node. On its port it answers the other guards and the operator:
+ * {@code id@host:port} for every node. On its port it answers the other guards and the operator, see {@link Tls}:
  *
  * <pre>
  * GET  /report                       a {@link Report}
@@ -99,10 +99,11 @@ public final class Guard {
         }
         MetadataFiles.mend(disk);
         Map<Integer, String> guards = addresses(settings, "skewproof.guards");
-        peers = new Peers(guards);
+        Tls tls = new Tls(settings);
+        peers = new Peers(guards, tls);
         Map<Integer, String> brokers = addresses(settings, "skewproof.brokers");
         proof = new Proof(disk, peers, brokers.keySet().stream().filter(id -> id != self).toList());
-        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers), new Handover(disk, peers));
+        brokerGate = new BrokerGate(self, voters, peers, proof, new Elections(brokers, tls), new Handover(disk, peers));
         Elections.install();
         TopicSettings.install();
         Fetches.install(disk.skewproofPartitions());
@@ -112,14 +113,14 @@ public final class Guard {
         others = brokers.keySet().stream().filter(id -> id != self).toList();
         scrubber = new Scrubber(disk, node, peers, others);
         orders = new Orders(disk.dir().getParent(), others, peers);
-        reach = new Reach(self, brokers, peers, node);
+        reach = new Reach(self, brokers, peers, node, tls);
         slowDisk = new SlowDisk(disk, others, peers, node);
         epochStarts = new EpochStarts(disk);
         commits = new Commits(self, epochStarts, node, peers, reach);
         complaints = new Complaints(self, others, peers, node, new Accusers(settings, node));
 
         URI address = URI.create("http://" + guards.get(self));
-        HttpServer server = HttpServer.create(new InetSocketAddress(address.getHost(), address.getPort()), 0);
+        HttpServer server = tls.listen(new InetSocketAddress(address.getHost(), address.getPort()));
         server.createContext("/", this::answer);
         // Each other guard's offer of notes holds a thread until that guard has answered in turn.
         server.setExecutor(Executors.newFixedThreadPool(8 + others.size()));

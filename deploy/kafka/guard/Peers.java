@@ -6,9 +6,6 @@ import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.ConnectException;
-import java.net.HttpURLConnection;
-import java.net.Proxy;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +22,12 @@ final class Peers {
     static final ObjectMapper JSON = new ObjectMapper();
 
     private final Map<Integer, String> addresses;
+    private final Tls tls;
     /** Nodes that an operator has given up on, vouching that the others' disks are intact. */
     private final Set<Integer> gone = ConcurrentHashMap.newKeySet();
 
-    Peers(Map<Integer, String> addresses) {
+    Peers(Map<Integer, String> addresses, Tls tls) {
+        this.tls = tls;
         this.addresses = addresses;
     }
 
@@ -303,8 +302,7 @@ final class Peers {
     }
 
     private InputStream open(String method, int id, String path, int timeoutMs) throws IOException {
-        var url = URI.create("http://" + addresses.get(id) + path).toURL();
-        var connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
+        var connection = tls.request(addresses.get(id), path);
         connection.setRequestMethod(method);
         connection.setConnectTimeout(REPORT_TIMEOUT_MS);
         connection.setReadTimeout(timeoutMs);

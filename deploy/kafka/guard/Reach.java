@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
  * to try the broker, and has Kafka fence it while they fail. Kafka does the same after a network fault, so a wrong
  * judgement costs a failover and nothing more.
  */
-record Reach(int self, Map<Integer, String> brokers, Peers peers, Node node) {
+record Reach(int self, Map<Integer, String> brokers, Peers peers, Node node, Tls tls) {
     private static final Logger LOG = LoggerFactory.getLogger(Reach.class);
     private static final String REASON = "other nodes to get answers from its broker";
     private static final int PROBE_TIMEOUT_MS = 1000;
@@ -72,7 +72,7 @@ record Reach(int self, Map<Integer, String> brokers, Peers peers, Node node) {
             return false;
         }
         URI address = URI.create("tcp://" + brokers.get(id));
-        try (Socket socket = new Socket()) {
+        try (Socket socket = tls.socket()) {
             socket.connect(new InetSocketAddress(address.getHost(), address.getPort()), PROBE_TIMEOUT_MS);
             socket.setSoTimeout(PROBE_TIMEOUT_MS);
             socket.getOutputStream().write(PROBE);

@@ -218,7 +218,8 @@ class Rig:
     def create_brokers(self):
         brokers = self.all("broker")
         hosts = ",".join(host.address for host in brokers)
-        creating = [subprocess.Popen(b.kafka("create", "--hosts", hosts, "--node", str(b.number))) for b in brokers]
+        flags = ["--hosts", hosts, "--allow-unauthenticated-network"]
+        creating = [subprocess.Popen(b.kafka("create", *flags, "--node", str(b.number))) for b in brokers]
         assert not any([process.wait() for process in creating])
         for broker in brokers:
             broker.command = broker.kafka("run")

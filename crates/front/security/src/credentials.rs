@@ -9,12 +9,14 @@
 //! ```
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use rustls::pki_types::PrivateKeyDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{PrivateKeyDer, UnixTime};
 
-use crate::tls::{Identity, read_certificates, read_roots};
+use crate::tls::{Identity, node_verifier, read_certificates, read_roots};
 use crate::users::node_token;
 use crate::{Acceptor, Connector, NodeTls, Token, Users};
 
@@ -67,6 +69,33 @@ impl Credentials {
         let chain = read_certificates(&self.0.join(NODE_CERTIFICATE))?;
         let own = webpki::EndEntityCert::try_from(chain.first().context(NODE_CERTIFICATE)?)?;
         Ok(own.valid_dns_names().map(str::to_owned).collect())
+    }
+
+    /// A test of whether the node's certificate, as it is now, will still be accepted after some time.
+    pub fn validity(&self) -> Result<impl Fn(Duration) -> bool + use<>> {
+        let verifier = node_verifier(Arc::new(read_roots(&self.authority())?))?;
+        let chain = read_certificates(&self.0.join(NODE_CERTIFICATE))?;
+        Ok(move |ahead: Duration| {
+            let then =
+                UnixTime::since_unix_epoch(Duration::from_secs(UnixTime::now().as_secs()) + ahead);
+            (chain.split_first()).is_some_and(|(own, issuers)| {
+                verifier.verify_client_cert(own, issuers, then).is_ok()
+            })
+        })
+    }
+
+    /// librdkafka's settings for brokers that have these credentials too. As between nodes, any certificate of the
+    /// authority will do for any host.
+    pub fn kafka_settings(&self) -> [(String, String); 5] {
+        let path = |name| self.0.join(name).display().to_string();
+        [
+            ("security.protocol", "SSL".into()),
+            ("ssl.ca.location", path(CA_CERTIFICATE)),
+            ("ssl.certificate.location", path(NODE_CERTIFICATE)),
+            ("ssl.key.location", path(NODE_KEY)),
+            ("ssl.endpoint.identification.algorithm", "none".into()),
+        ]
+        .map(|(name, value)| (name.into(), value))
     }
 
     /// For a client of a gateway.

@@ -47,12 +47,17 @@ pub struct NodeTls {
     pub(crate) connector: Connector,
 }
 
+/// Accepts the certificates that these authorities have given to nodes.
+pub(crate) fn node_verifier(
+    roots: Arc<RootCertStore>,
+) -> Result<Arc<dyn rustls::server::danger::ClientCertVerifier>> {
+    Ok(WebPkiClientVerifier::builder_with_provider(roots, provider(NODE_GROUPS)).build()?)
+}
+
 impl NodeTls {
     pub(crate) fn new(roots: RootCertStore, identity: &Identity) -> Result<Self> {
         let (roots, Identity { chain, key }) = (Arc::new(roots), identity);
-        let verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), provider(NODE_GROUPS))
-                .build()?;
+        let verifier = node_verifier(roots.clone())?;
         let (own, issuers) = chain.split_first().context("there is no certificate")?;
         verifier.verify_client_cert(own, issuers, UnixTime::now())?;
 
