@@ -31,4 +31,4 @@ of failed records. Rows that 22415ca5 inherited wrongly stay wrong, and if it to
 Testers (models) found these refusals, which lose nothing. No fix has been tried. [`test_known_issues_replacing.py`](../tests/known_issues/test_known_issues_replacing.py) shows them.
 
 - Some narrower views do not inherit. A ranked view must keep its limit and an alias its number of ranges. No condition may be added on a double, with `NOT IN`, or beside one that can fail.
-- After an `ALTER` of its stream, a copy of a shared view is taken for another template, because a template holds its streams as they were.
+- After `DROP COLUMN` of its stream, a copy of a shared view is [taken for another template](bug-definitions-and-their-neighbours.md).

@@ -42,9 +42,9 @@ def test_a_narrower_view_keeps_the_old_rows(trimmed: Cluster, name: str) -> None
     trimmed.sql(f"CREATE OR REPLACE MATERIALIZED VIEW of_{name} AS {query.format(after)}")
 
 
-@known_issue("a template holds its streams as they were")
-def test_a_copy_joins_its_shared_view_after_an_alter(trimmed: Cluster) -> None:
-    trimmed.sql("ALTER STREAM s ADD COLUMN note TEXT")
+@known_issue("a shared view knows its aggregates by their columns' places")
+def test_a_copy_joins_its_shared_view_after_a_column_is_dropped(trimmed: Cluster) -> None:
+    trimmed.sql("ALTER STREAM s ADD COLUMN note TEXT; ALTER STREAM s DROP COLUMN note")
     trimmed.sql(COPY.format(8))
     assert trimmed.sql("SELECT * FROM team8") == [(2, 1)]
 

@@ -75,3 +75,13 @@ def test_a_stream_of_metrics_takes_no_other_views_place(cluster: Cluster) -> Non
     cluster.sql(samples)
     cluster.sql("ALTER MATERIALIZED VIEW samples SET (history = 'retained')")
     assert needed(cluster, samples) == []
+
+
+def test_files_that_have_missed_a_renaming_empty_no_view(cluster: Cluster) -> None:
+    script = "CREATE STREAM events (k INT); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events e"
+    cluster.sql(script)
+    cluster.sql("ALTER STREAM events RENAME TO old_events")
+    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="no file defines"):
+        needed(cluster, script)
+    assert needed(cluster, script.replace("events", "old_events")) == []
+    assert len(needed(cluster, f"CREATE STREAM old_events (k INT); {script}")) == 2

@@ -13,7 +13,7 @@ mod trial;
 use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
-use skewproof_query::{Catalog, Defined, OnError, SqlError, Stream, within_effort};
+use skewproof_query::{Catalog, Defined, OnError, Replacement, SqlError, Stream, within_effort};
 use skewproof_sql::{Refinement, renewing_text, why_outdated};
 
 use heirs::Succession;
@@ -43,6 +43,9 @@ pub fn try_as(
 ) -> Result<(Catalog, Definition, Defined), SqlError> {
     let (mut next, mut defined, succession) = try_keeping_rows(state, catalog, sql)?;
     difference::check_rejects(catalog, &next)?;
+    defined.awaited = defined
+        .replacement
+        .and_then(|id| awaited((catalog, owners), &next, id, author));
     defined.added = difference::added(catalog, &next);
     defined.altered = difference::altered(catalog, &next);
     note_longer_retentions(state, catalog, &mut next);
@@ -91,6 +94,30 @@ pub fn try_as(
         ..Definition::default()
     };
     Ok((next, definition, defined))
+}
+
+/// An earlier replacement that the new one with this `id` would cancel, or be cancelled by. That is meant only if both
+/// name the same view. An administrator does not wait for a user, whose build might never end.
+fn awaited(
+    (before, owners): (&Catalog, &Owners),
+    next: &Catalog,
+    id: u64,
+    author: Author<'_>,
+) -> Option<u64> {
+    let named = |it: &Replacement| it.views.first().map(|(old, _)| *old);
+    let own = named(next.replacements().iter().find(|it| it.id() == id)?);
+    let is_awaited = |it: &&Replacement| {
+        named(it) != own
+            && named(it)
+                .and_then(|it| owners.of(it))
+                .is_none_or(|_| author.owner.is_some())
+            && !next.are_independent(id, it.id())
+    };
+    before
+        .replacements()
+        .iter()
+        .find(is_awaited)
+        .map(Replacement::id)
 }
 
 /// Applies a definition to a copy of `catalog`, with the plans under which its views can inherit.

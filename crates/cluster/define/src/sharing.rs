@@ -56,7 +56,7 @@ pub fn choose(state: &ControlState, next: &Catalog, new: Option<&View>) -> Shari
     });
     let instance = |view: &View| {
         let (template, constants) = template?;
-        let relative = (state.instances().iter()).find(|(_, it)| it.template == template);
+        let relative = (state.instances().iter()).find(|(_, it)| it.template.is_like(&template));
         let shared =
             relative.and_then(|(_, it)| find_shared_view(state, &shareable, it, view, &constants));
         Some(NewInstance {

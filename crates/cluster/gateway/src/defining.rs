@@ -148,6 +148,9 @@ impl Client {
                 if let Some(targets) = targets {
                     transaction::check_targets(&state.catalog, &defined, targets)?;
                 }
+                if defined.awaited.is_some() {
+                    return Ok((None, (false, defined)));
+                }
                 if let Some((stream, start)) = defined.stream.as_ref().zip(start.clone()) {
                     definition.change.set_start(&stream.name, start);
                 }
@@ -167,6 +170,12 @@ impl Client {
             let (is_logged, defined) = self.log_definition(author, submission, attempt).await?;
             if is_logged {
                 return Ok(defined);
+            }
+            if let Some(id) = defined.awaited {
+                let has_ended =
+                    |it: &ControlState| it.halted.is_some() || it.replacement_outcome(id).is_some();
+                halted(&*self.0.control.until(has_ended).await)?;
+                continue;
             }
             // These checks may wait long for a router or for Kafka, so they are made outside a batch.
             deadline.get_or_insert(Instant::now() + timing::DROP_CHECK_DEADLINE);

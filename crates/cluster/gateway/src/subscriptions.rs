@@ -88,7 +88,10 @@ impl Client {
     /// Passes a subscriber to the rounds that now serve what it asked for, or tells it why none will.
     pub(super) fn place(&self, mut subscriber: Subscriber) {
         let state = self.0.control.state();
-        match subscriber.asked().map(|asked| state.catalog.rebind(asked)) {
+        match subscriber
+            .asked()
+            .map(|asked| state.catalog.rebind_subscription(asked))
+        {
             Some(Ok(Some(rebound))) => subscriber.ask_for(rebound),
             Some(Err(error)) => return subscriber.close(error),
             Some(Ok(None)) | None => {}

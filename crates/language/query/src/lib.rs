@@ -39,7 +39,7 @@ pub use altered::{Marks, Past};
 pub use captured::SOURCE_PREFIX;
 pub use catalog::{
     Alerting, Catalog, CatalogChange, Defined, Destination, OUTBOX, PlainView, Replacement, Sink,
-    label_name,
+    label_name, seems_alike,
 };
 pub use column_test::{Accepted, ColumnTest};
 use effort::position_or_push;

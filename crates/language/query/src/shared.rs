@@ -32,6 +32,28 @@ impl Template {
         self.0.columns.len() == self.0.lifted.len()
     }
 
+    /// Whether the views of both can be read from one shared view. Between their definitions, a stream may have been
+    /// altered in any way that left its columns in their places, and the cluster may have been upgraded.
+    pub fn is_like(&self, other: &Self) -> bool {
+        let bare = |template: &Self| {
+            let mut view = View::clone(&template.0);
+            view.edition = 0;
+            view.edit_streams(|it| {
+                (it.name, it.sql, it.topic, it.retention_micros) = Default::default();
+                (it.columns, it.lengths, it.mapping) = Default::default();
+                let dropped = std::mem::take(&mut it.past).dropped;
+                it.past.dropped = dropped;
+            });
+            view
+        };
+        let [own, others] = [self, other].map(|it| {
+            it.0.aliases
+                .iter()
+                .map(|it| (it.stream.id, &it.filter, &it.bindings))
+        });
+        own.eq(others) && (self == other || bare(self) == bare(other))
+    }
+
     /// Whether some input is kept whole by each view of the template, whatever its constants.
     pub fn has_unfiltered_input(&self) -> bool {
         let parameters = self.0.lifted_variables();

@@ -174,7 +174,7 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
     if let Some(constraint) = constraints.first() {
         return Err(SqlError::unsupported(constraint).into());
     }
-    let options = parser.parse_options(Keyword::WITH)?;
+    let options = source_options(parser)?;
     if let Some(micros) = crate::metrics::window(&options, !columns.is_empty())? {
         return Ok(Definition::Metrics {
             name,
@@ -183,6 +183,13 @@ fn stream(parser: &mut Parser) -> Result<Definition, Unparsed> {
         });
     }
     Ok(stream_of((name, if_not_exists), &columns, options)?)
+}
+
+/// The options of a stream or a table, but for the one that the catalog reads from its text.
+fn source_options(parser: &mut Parser) -> Result<Vec<ast::SqlOption>, Unparsed> {
+    let mut options = parser.parse_options(Keyword::WITH)?;
+    crate::topic::take_string(&mut options, crate::catalog::FORMER_NAMES)?;
+    Ok(options)
 }
 
 /// The definition of a stream with these parts.

@@ -17,7 +17,7 @@ use skewproof_hash::Seed;
 pub use self::alerting::{Alerting, label_name};
 pub use self::change::CatalogChange;
 pub use self::plain::PlainView;
-pub use self::replace::Replacement;
+pub use self::replace::{Replacement, seems_alike};
 pub use self::sinks::{Destination, OUTBOX, Sink};
 use crate::{Stream, View, ViewOptions};
 
@@ -79,6 +79,8 @@ pub struct Defined {
     pub given: Option<(String, Vec<u64>)>,
     /// The id of the [`Replacement`] that it began.
     pub replacement: Option<u64>,
+    /// The id of another view's replacement which cannot go on beside that one, and should end first.
+    pub awaited: Option<u64>,
 }
 
 impl Catalog {

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use super::retain;
-use crate::{Catalog, Expr, Selection, SqlError, Stream, View, ViewOptions};
+use crate::{
+    Catalog, Column, Declared, Expr, Operator, Selection, SqlError, Stream, Type, View, ViewOptions,
+};
 
 /// For each name, this many earlier ids are remembered, for readers that are still bound to them.
 const FORMER_IDS_KEPT: usize = 16;
@@ -46,6 +48,31 @@ impl Replacement {
             it.id = successor.map_or(it.id, |(_, new)| new.id);
         });
         is_whole.then_some(view)
+    }
+}
+
+/// Whether PostgreSQL would give both one type. It does not work out the precision of a computed decimal.
+pub fn seems_alike(one: &Column, other: &Column) -> bool {
+    let is_computed = |it: &Column| {
+        matches!(it.ty, Type::Decimal { .. } | Type::Numeric) && it.declared != Declared::Precision
+    };
+    one.ty == other.ty || is_computed(one) && is_computed(other)
+}
+
+/// `expr` over the columns that `find` gives. That is told whether the type `may_change` in that place.
+fn moved(expr: &Expr, may_change: bool, find: &mut impl FnMut(usize, bool) -> Expr) -> Expr {
+    match expr {
+        Expr::Column(index, _) => find(*index, may_change),
+        Expr::Literal(..) => expr.clone(),
+        Expr::Call(operator, old, ty) => {
+            let takes_any = matches!(operator, Operator::Compare(_) | Operator::IsNull)
+                || (*operator, *ty) == (Operator::Cast, Type::Numeric);
+            let mut args = Vec::from_iter(old.iter().map(|it| moved(it, takes_any, find)));
+            if args.len() > 1 && args.iter().map(Expr::ty).ne(old.iter().map(Expr::ty)) {
+                args = args.into_iter().map(|it| it.cast(Type::Numeric)).collect();
+            }
+            Expr::Call(*operator, args, *ty)
+        }
     }
 }
 
@@ -136,6 +163,18 @@ impl Catalog {
         self.forget_dropped();
     }
 
+    /// Whether these two replacements are both pending, and neither would cancel the other by ending first.
+    pub fn are_independent(&self, one: u64, other: u64) -> bool {
+        let is_pending = |catalog: &Self, id| catalog.replacements.iter().any(|it| it.id() == id);
+        [(one, other), (other, one)]
+            .into_iter()
+            .all(|(first, second)| {
+                let mut after = self.clone();
+                after.complete_replacement(first);
+                is_pending(&after, second)
+            })
+    }
+
     /// Gives up the replacement with this id.
     pub fn cancel_replacement(&mut self, id: u64) {
         self.replacements.retain(|it| it.id() != id);
@@ -190,11 +229,28 @@ impl Catalog {
     /// `selection`, rewritten to read the successor of its view, or `None` if that view has none.
     /// It fails unless each column that it uses is still there, with the same type.
     pub fn rebind(&self, selection: &Selection) -> Result<Option<Selection>, SqlError> {
+        self.rebind_with(selection, |old, new| old.ty == new.ty)
+    }
+
+    /// The same for a subscriber, who takes the selection's rows as they are. It need only see the same types, so a
+    /// decimal may have another scale where it is only shown, sorted by or compared.
+    pub fn rebind_subscription(
+        &self,
+        selection: &Selection,
+    ) -> Result<Option<Selection>, SqlError> {
+        self.rebind_with(selection, seems_alike)
+    }
+
+    fn rebind_with(
+        &self,
+        selection: &Selection,
+        fits: fn(&Column, &Column) -> bool,
+    ) -> Result<Option<Selection>, SqlError> {
         let Some(view) = self.successor(&selection.view) else {
             return Ok(None);
         };
         let (mut rebound, mut missing) = (selection.clone(), None);
-        let mut find = |index: usize, ty| {
+        let mut find = |index: usize, may_change: bool| {
             let old = &selection.view.columns[index];
             let mut columns = view.columns.iter();
             let found = match selection.view.table() {
@@ -204,14 +260,21 @@ impl Catalog {
                     let found = view.aliases[0].stream.column_in(slot);
                     found.filter(|at| *at < view.visible_columns().len())
                 }
-                _ => columns.position(|new| (&new.name, new.ty) == (&old.name, old.ty)),
+                _ => columns.position(|new| {
+                    new.name == old.name && (new.ty == old.ty || may_change && fits(old, new))
+                }),
             };
             missing = missing.or(found.is_none().then_some(old));
-            Expr::Column(found.unwrap_or_default(), ty)
+            found.map_or(Expr::Column(0, old.ty), |at| {
+                Expr::Column(at, view.columns[at].ty)
+            })
         };
         let order = rebound.order.iter_mut().map(|key| &mut key.expr);
         for expr in (rebound.filter.iter_mut().chain(&mut rebound.outputs)).chain(order) {
-            *expr = expr.substitute(&mut find);
+            *expr = moved(expr, true, &mut find);
+        }
+        for (column, output) in rebound.columns.iter_mut().zip(&rebound.outputs) {
+            column.ty = output.ty();
         }
         if let Some(column) = missing {
             let (view, column, ty) = (&view.name, &column.name, column.ty);

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use sqlparser::ast::SqlOption;
 
-use super::{Catalog, Kind, Steps, columns, declare, rename, retention, wrong_kind};
+use super::{Catalog, Kind, Steps, columns, declare, outdated, rename, retention, wrong_kind};
 use crate::definition::Definition;
-use crate::{Defined, SqlError, View, options};
+use crate::{Defined, OnError, SqlError, View, options};
 
 /// Changes what exists.
 pub(super) trait Alter: Sized {
@@ -114,6 +114,20 @@ impl Alter for Catalog {
             return Ok(view);
         };
         let mut altered = vec![(id, options::with(self.options(id), &settings)?)];
+        let starts_to_skip =
+            altered[0].1.on_error == OnError::Skip && self.options(id).on_error != OnError::Skip;
+        if starts_to_skip
+            && view
+                .as_ref()
+                .is_some_and(|it| outdated::lacks_refinement(self, it))
+        {
+            let message = format!(
+                "view \"{name}\" cannot skip failing records: to keep its rows through an upgrade or a replacement, it has \
+                 a plan in which they would still count in windows and outer joins. Replace it WITH \
+                 (on_error = 'skip'), adding history = 'retained' to give up its trimmed input"
+            );
+            return Err(SqlError::new("55000", message));
+        }
         for inner in view.iter().flat_map(|view| self.inner_views(view)) {
             let old = self.options(inner.id);
             let mut new = options::with(old, &settings)?;

@@ -9,6 +9,7 @@ use std::ops::ControlFlow;
 use sqlparser::ast::{self, SqlOption};
 
 use super::destination::shown;
+use super::former_names::with_former_names;
 use super::stream_text::StreamText;
 use super::unedited::{Likeness, likeness};
 use super::{Catalog, Define, PlainText, SinkStatement, view_definition};
@@ -24,7 +25,7 @@ pub fn definitions(catalog: &Catalog) -> Result<Vec<String>, SqlError> {
     let companions = BTreeSet::from_iter(topics.flat_map(|it| [it.rejects, it.rejected()]));
     let streams =
         (catalog.listed_streams()).filter(|it| it.name != OUTBOX && !companions.contains(&it.id));
-    let mut all = Vec::from_iter(streams.map(|it| it.sql.clone()));
+    let mut all = Result::<Vec<_>, _>::from_iter(streams.map(|it| with_former_names(it)))?;
     for view in super::named_views(catalog).filter(|it| !companions.contains(&it.id)) {
         all.push(with_present_options(catalog, view)?);
     }
@@ -79,6 +80,7 @@ pub fn statements_for(
             return Err(SqlError::new("42501", why));
         }
     }
+    check_for_renamed_streams(catalog, &wanted)?;
     let mut waiting = sources_first(wanted)?;
     let (mut trial, mut statements) = (catalog.clone(), Vec::new());
     let mut settled = Vec::new();
@@ -147,8 +149,50 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
     Ok(())
 }
 
+/// Fails if a view would give up a stream or a table that the script lacks, for one that the script creates. That
+/// is what a file looks like after `RENAME TO`, and the view might never get its rows back.
+fn check_for_renamed_streams(catalog: &Catalog, all: &[Wanted]) -> Result<(), SqlError> {
+    let streams = all.iter().filter_map(|it| match &it.definition {
+        Definition::Stream { name, .. } => Some(name),
+        _ => None,
+    });
+    let (known, new): (BTreeSet<_>, BTreeSet<_>) =
+        streams.partition(|it| catalog.stream(it).is_some());
+    for wanted in all.iter().filter(|_| !new.is_empty()) {
+        let (name, reads) = (wanted.name()?.1, wanted.sources());
+        let stored = match (
+            &wanted.definition,
+            catalog.view(name),
+            catalog.plain_view(name),
+        ) {
+            (Definition::View(_), Some(old), _) => view_definition(&old.sql),
+            (Definition::PlainView(_), _, Some(old)) => old.definition(),
+            _ => continue,
+        };
+        let read = stored.map_or_else(|_| BTreeSet::new(), |it| Sources::of(&it.query));
+        let given_up = (read.difference(&reads))
+            .find(|it| catalog.stream(it).is_some() && !known.contains(it));
+        if let Some((old, new)) = given_up.zip(reads.iter().find(|it| new.contains(it))) {
+            let why = format!(
+                "{name}: it reads \"{old}\", which no file defines, and would read a new, empty \"{new}\" instead. \
+                 If one was renamed, give the files its present name. Otherwise create \"{new}\" first"
+            );
+            return Err(SqlError::new("55000", why));
+        }
+    }
+    Ok(())
+}
+
 /// The names that a query may use for relations.
 struct Sources(BTreeSet<String>);
+
+impl Sources {
+    fn of(query: &ast::Query) -> BTreeSet<String> {
+        let mut sources = Self(BTreeSet::new());
+        let _ = walk::nodes(query, &mut sources);
+        sources.0
+    }
+}
 
 impl ast::Visitor for Sources {
     type Break = ();
@@ -217,17 +261,11 @@ impl Wanted {
     }
 
     fn sources(&self) -> BTreeSet<String> {
-        let mut sources = Sources(BTreeSet::new());
         match &self.definition {
-            Definition::View(view) | Definition::PlainView(view) => {
-                let _ = walk::nodes(&view.query, &mut sources);
-            }
-            Definition::Sink(SinkStatement::Create { view, .. }) => {
-                sources.0.extend([view.clone()])
-            }
-            _ => {}
+            Definition::View(view) | Definition::PlainView(view) => Sources::of(&view.query),
+            Definition::Sink(SinkStatement::Create { view, .. }) => [view.clone()].into(),
+            _ => BTreeSet::new(),
         }
-        sources.0
     }
 
     /// The statement that `catalog` needs, if any, and the catalog after it.

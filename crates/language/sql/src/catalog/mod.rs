@@ -6,6 +6,7 @@ mod columns;
 mod declare;
 mod destination;
 mod fingerprint;
+mod former_names;
 mod meaning;
 mod names;
 mod origins;
@@ -26,6 +27,7 @@ use sqlparser::ast;
 
 use self::alter::Alter;
 pub use self::applying::{definitions, statements_for};
+pub(crate) use self::former_names::FORMER_NAMES;
 pub(crate) use self::names::Names;
 pub use self::origins::origins_definition;
 pub use self::outdated::{named_views, renewing_text, why_outdated};
@@ -390,6 +392,10 @@ impl Steps for Catalog {
         };
         if self.is_free(&stream.name, if_not_exists)? {
             check_columns(&stream.columns)?;
+            let mut stream = stream;
+            if let Some(list) = stream_text::StreamText::of(&stream)?.former_names {
+                former_names::adopt(Arc::make_mut(&mut stream), &list)?;
+            }
             defined.view = self.add_stream(&stream)?;
             defined.stream = Some(stream);
         }

@@ -2,23 +2,25 @@
 //!
 //! A stored view runs as it was compiled, so it keeps any mistake of the release that compiled it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::meaning::apart;
 use super::replace::Replace;
 use super::{Catalog, view_definition};
 use crate::compile::in_form_of;
 use crate::definition::ViewDefinition;
-use crate::{SqlError, View, ViewOptions};
+use crate::{Refinement, SqlError, View, ViewOptions};
 
 /// The materialized views that statements have named: neither tables nor inner views.
 pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
-    let inner =
-        std::collections::BTreeSet::from_iter(catalog.views().flat_map(|it| it.inner_views()));
+    let inner = BTreeSet::from_iter(catalog.views().flat_map(|it| it.inner_views()));
     (catalog.views()).filter(move |it| !inner.contains(&it.name) && it.table().is_none())
 }
 
-/// The statement that replaces `view` with its own query, under its present options.
-pub fn renewing_text(catalog: &Catalog, view: &View) -> Result<String, SqlError> {
+/// The statement that replaces `view` with its own query, under its present options. Fails if that now means nothing.
+pub fn renewing_text(catalog: &Catalog, view: &Arc<View>) -> Result<String, SqlError> {
+    is_as_compiled_now(catalog, view)?;
     let text = ViewDefinition {
         name: view.name.clone(),
         ..view_definition(&view.sql)?
@@ -41,14 +43,33 @@ pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     if !view.is_earlier() {
         return None;
     }
+    match is_as_compiled_now(catalog, view) {
+        Ok(true) => None,
+        Ok(false) => Some("its definition is now compiled differently".into()),
+        Err(error) => Some(format!("its definition is now refused: {}", error.message)),
+    }
+}
+
+/// Whether `view` lacks a [refinement](Refinement), as it may in order to inherit. It would then skip too little.
+pub(super) fn lacks_refinement(catalog: &Catalog, view: &Arc<View>) -> bool {
+    let is_alike = || is_as_compiled_now(catalog, view);
+    is_alike() == Ok(false)
+        && (Refinement::NEWEST_FIRST.into_iter()).any(|it| it.without(is_alike) == Ok(true))
+}
+
+fn is_as_compiled_now(catalog: &Catalog, view: &Arc<View>) -> Result<bool, SqlError> {
     let (stored, mut staged) = (catalog.with_inner_views(view), catalog.clone());
     staged.remove(&stored.iter().map(|it| it.id).collect());
     let create = || staged.create_view_from(&view.sql, true);
-    let again = skewproof_query::within_effort(|| in_form_of(&stored, create));
-    let fresh = match again {
-        Ok(defined) => staged.with_inner_views(&defined.view?),
-        Err(error) => return Some(format!("its definition is now refused: {}", error.message)),
-    };
+    let again = apart(|| in_form_of(&stored, create))?.view;
+    let again = again.ok_or_else(|| SqlError::internal("a name is taken"))?;
+    // Format 25 renamed a plain view without rewriting its readers, and another may have taken the name.
+    if BTreeSet::from_iter(again.plain_views()) != BTreeSet::from_iter(view.plain_views()) {
+        return Err(SqlError::new(
+            "2BP01",
+            "it reads a view that has been renamed",
+        ));
+    }
     let plans = |family: &[Arc<View>]| Vec::from_iter(family.iter().map(|it| it.bare_plan(family)));
-    (plans(&stored) != plans(&fresh)).then(|| "its definition is now compiled differently".into())
+    Ok(plans(&stored) == plans(&staged.with_inner_views(&again)))
 }

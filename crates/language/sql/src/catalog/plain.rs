@@ -116,7 +116,7 @@ impl PlainViews for Catalog {
             let message = format!("view \"{name}\" would read itself");
             return Err(SqlError::new("42P17", message));
         }
-        if !new.columns.starts_with(&old.columns) {
+        if !starts_with(&new.columns, &old.columns) {
             let message = format!("cannot drop, rename or retype the columns of view \"{name}\"");
             return Err(SqlError::new("42P16", message));
         }
@@ -141,7 +141,10 @@ impl PlainViews for Catalog {
         for mut reader in Vec::from_iter(readers.cloned()) {
             let definition = reader.definition()?;
             let why = match self.bind_plain(&definition) {
-                Ok((columns, reads)) if columns == reader.columns => {
+                Ok((columns, reads))
+                    if columns.len() == reader.columns.len()
+                        && starts_with(&columns, &reader.columns) =>
+                {
                     keeps_meaning(name, change, &reader.name, &definition.query)?;
                     Arc::make_mut(&mut reader).reads = reads;
                     self.plain.insert(reader.name.clone(), reader);
@@ -158,6 +161,14 @@ impl PlainViews for Catalog {
         }
         Ok(())
     }
+}
+
+/// Whether the first of `columns` have the names of the `old` ones, and their types as a client sees them.
+fn starts_with(columns: &[Column], old: &[Column]) -> bool {
+    let is_kept = |(new, old): (&Column, &Column)| {
+        (&new.name, new.declared) == (&old.name, old.declared) && crate::seems_alike(old, new)
+    };
+    columns.len() >= old.len() && columns.iter().zip(old).all(is_kept)
 }
 
 /// The plain views that are written out in `query`, directly or in one another.

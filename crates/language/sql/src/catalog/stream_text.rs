@@ -5,9 +5,10 @@ use std::fmt;
 use sqlparser::ast::{self, SqlOption, TableConstraint};
 use sqlparser::keywords::Keyword;
 
-use super::{Catalog, Steps};
+use super::{Catalog, FORMER_NAMES, Steps};
 use crate::definition::{stream_of, table};
 use crate::syntax::quoted;
+use crate::topic::take_string;
 use crate::{SqlError, Stream, quote_identifier, syntax, tokens};
 
 pub(super) struct StreamText {
@@ -18,6 +19,8 @@ pub(super) struct StreamText {
     pub columns: Vec<ast::ColumnDef>,
     constraints: Vec<TableConstraint>,
     pub options: Vec<SqlOption>,
+    /// What it was created with, if it has not been altered since. It is not printed.
+    pub former_names: Option<String>,
 }
 
 impl StreamText {
@@ -32,13 +35,15 @@ impl StreamText {
             let condition = if if_not_exists { " IF NOT EXISTS" } else { "" };
             parser.parse_object_name(false)?;
             let (columns, constraints) = parser.parse_columns()?;
+            let mut options = parser.parse_options(Keyword::WITH)?;
             Ok(Self {
                 start: format!("CREATE {}{condition}", stream.noun().to_uppercase()),
                 is_table: stream.table.is_some(),
                 name: stream.name.clone(),
                 columns,
                 constraints,
-                options: parser.parse_options(Keyword::WITH)?,
+                former_names: take_string(&mut options, FORMER_NAMES)?,
+                options,
             })
         })
     }

@@ -22,7 +22,7 @@ pub(super) fn parse(parser: &mut Parser) -> Result<Definition, Unparsed> {
     syntax::refuse([(is_like, "CREATE TABLE ... (LIKE ...)")])?;
     let (written, constraints) = parser.parse_columns()?;
     syntax::refuse([(parser.peek_keyword(Keyword::AS), "CREATE TABLE ... AS")])?;
-    let options = parser.parse_options(Keyword::WITH)?;
+    let options = super::source_options(parser)?;
     Ok(of((name, if_not_exists), written, &constraints, options)?)
 }
 
