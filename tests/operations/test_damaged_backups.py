@@ -37,6 +37,13 @@ def test_a_damaged_name_costs_no_backup(tmp_path: Path, has_copies: bool) -> Non
         restored_cluster.await_rows("SELECT count(*) FROM t", [(2,)])
 
 
+def test_a_backup_is_of_the_named_cluster_whatever_the_shell_exports(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("SKEWPROOF_KAFKA", "127.0.0.1:1")
+    with Cluster(tmp_path / "first", workers=1) as cluster:
+        taken = run("backup", "--cluster", cluster.directory / "cluster.json", "--to", tmp_path / "backups")
+        assert taken.returncode == 0, taken.stderr
+
+
 @pytest.mark.parametrize("fixture", ["26-kafka"])
 def test_a_backup_appends_nothing_to_the_log_of_an_earlier_release(tmp_path: Path, fixture: str) -> None:
     with unpacked(fixture, tmp_path) as stored:

@@ -135,6 +135,29 @@ def test_an_operator_lifts_a_halt_that_a_forgotten_disk_has_caused(tmp_path):
         assert_holds(cluster, 2)
 
 
+def test_a_stream_after_a_lifted_halt_inherits_nothing_from_a_lost_one(tmp_path):
+    control, stream = tmp_path / "cluster/log/control-0", "CREATE STREAM lost (k INT)"
+    with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
+        define(cluster)
+    shutil.copytree(control, tmp_path / "copy")
+    with cluster:
+        cluster.sql(stream)
+        cluster.produce("lost", "p", 0, b'{"k": 1}')
+        cluster.await_rows("SELECT k FROM lost", [(1,)])
+        await_newer_notes(cluster, "router-0")
+        with stopped(cluster, *(node["id"] for node in cluster.nodes())):
+            shutil.rmtree(control)
+            shutil.copytree(tmp_path / "copy", control)
+            empty(cluster, "coordinator-0", "gateway-0")
+        (number,) = re.findall(r"halt number (\d+)", await_halt(cluster))
+    empty(cluster, "router-0")
+    with small(cluster.directory, "--lift-halt", number) as cluster:
+        cluster.sql(f"{stream}; CREATE MATERIALIZED VIEW found AS SELECT k FROM lost")
+        assert cluster.sql("SELECT * FROM skewproof.producers WHERE stream = 'lost'") == []
+        cluster.produce("lost", "p", 0, b'{"k": 2}')
+        cluster.await_rows("SELECT k FROM found", [(2,)])
+
+
 def test_workers_that_outlive_a_return_to_a_backup_are_not_believed(tmp_path):
     with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
         define(cluster)

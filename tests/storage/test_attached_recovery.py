@@ -17,13 +17,13 @@ STEP, MACHINES = 10_000, 500
 class Peaks:
     """A join whose results sum several tasks each, and the rows that it must have."""
 
-    def __init__(self, cluster: Cluster, tasks: int) -> None:
+    def __init__(self, cluster: Cluster, tasks: int, options: str = TRIMMED) -> None:
         self.cluster, self.dice, self.sent = cluster, random.Random(1), Counter[str]()
         self.machine_of = [self.dice.randrange(MACHINES) for _ in range(tasks)]
         self.groups: dict[tuple[int, int], tuple[float, int]] = {}
-        cluster.sql(f"""CREATE STREAM machines (machine BIGINT) {TRIMMED};
-            CREATE STREAM tasks (job BIGINT, task BIGINT, machine BIGINT) {TRIMMED};
-            CREATE STREAM usage (job BIGINT, task BIGINT, cpu DOUBLE PRECISION) {TRIMMED};
+        cluster.sql(f"""CREATE STREAM machines (machine BIGINT) {options};
+            CREATE STREAM tasks (job BIGINT, task BIGINT, machine BIGINT) {options};
+            CREATE STREAM usage (job BIGINT, task BIGINT, cpu DOUBLE PRECISION) {options};
             CREATE MATERIALIZED VIEW peaks AS SELECT m.machine, t.job, max(u.cpu) AS cpu, count(*) AS matches
             FROM machines m JOIN tasks t USING (machine) JOIN usage u USING (job, task) GROUP BY 1, 2""")
         self.send("machines", machine=list(range(MACHINES)))
@@ -70,6 +70,18 @@ def worker_output(cluster: Cluster) -> str:
 
 def folder_of(node: dict) -> Path:
     return Path(node["command"][node["command"].index("--dir") + 1])
+
+
+def damage_segments_of(cluster: Cluster, worker: str) -> None:
+    """Damages every stripe in the store that has some of them, beyond repair."""
+    own = b"".join(content(path) or b"" for path in folder_of(cluster.node(worker)).glob("**/segments-*"))
+    saved = {path: content(path) or b"" for path in objects(cluster.directory / "checkpoints")}
+    middles = {path: data[len(data) // 2 :][:1000] for path, data in saved.items()}
+    stripes = {path.stem: middle for path, middle in middles.items() if len(middle) == 1000 and any(middle) and middle in own}
+    assert stripes
+    for path, data in saved.items():
+        if path.stem in stripes:
+            path.write_bytes(data.replace(stripes[path.stem][:100], bytes(100))[:-1])
 
 
 def test_lost_cells_are_attached_from_a_bucket_through_damage_and_empty_disks(tmp_path, s3):
@@ -132,16 +144,23 @@ def test_a_planned_stop_that_meets_damaged_segments_evicts_nobody(tmp_path):
         peaks = Peaks(cluster, 200_000)
         cluster.await_rows("SELECT count(*) FROM skewproof.workers WHERE frozen_bytes > 0", [(2,)])
         peaks.await_checkpoints(2)
-        own = b"".join(content(path) or b"" for path in folder_of(cluster.node("worker-0")).glob("**/segments-*"))
-        middles = {path: (data := content(path) or b"")[len(data) // 2 :][:1000] for path in objects(tmp_path / "checkpoints")}
-        damaged = [path for path, middle in middles.items() if len(middle) == 1000 and any(middle) and middle in own]
-        assert damaged
-        for path in damaged:
-            for shard in path.parent.glob(f"{path.stem}.*"):
-                shard.write_bytes((content(shard) or b"").replace(middles[path][:100], bytes(100))[:-1])
+        damage_segments_of(cluster, "worker-0")
         cluster.kill("worker-0", signal.SIGTERM)
         peaks.check_after_late_records()
         assert "lost a segment" not in worker_output(cluster)
+
+
+def test_a_recovery_that_attaches_damaged_segments_replays_the_log_and_evicts_nobody_else(tmp_path):
+    with Cluster(tmp_path, "--memory-limit-mib", 6, "--checkpoint-interval-ms", 3000, workers=2) as cluster:
+        peaks = Peaks(cluster, 200_000, options="")
+        cluster.await_rows("SELECT count(*) FROM skewproof.workers WHERE frozen_bytes > 0", [(2,)])
+        peaks.await_checkpoints(2)
+        damage_segments_of(cluster, "worker-0")
+        cluster.kill("worker-0")
+        peaks.check_after_late_records()
+        eventually(lambda: "beyond repair" in coordinator_output(cluster) or "damaged" in coordinator_output(cluster))
+        peaks.check_after_late_records()
+        assert "disk has lost a segment" not in worker_output(cluster)
 
 
 def test_an_attached_cell_does_not_write_its_segments_again(tmp_path):

@@ -11,6 +11,7 @@
 | doubles | embedded | a folder | It has only the views of `stored_doubles.py`, and their input is trimmed. |
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 | plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
+| replacement | embedded | a folder | It has only the definitions of `stored_replacement.py`. |
 | sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
 
@@ -21,13 +22,13 @@ from contextlib import ExitStack
 from pathlib import Path
 from unittest import mock
 
-from support import stored_doubles, stored_frozen, stored_plans, stored_sinks, stored_topics, stored_work
+from support import stored_doubles, stored_frozen, stored_plans, stored_replacement, stored_sinks, stored_topics, stored_work
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack
 from support.harness import Cluster, Kafka, eventually
 from support.receivers import serving
 
-KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans", "sinks"]
+KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans", "replacement", "sinks"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
 ENTRIES_TO_TRIM = 6500
 
@@ -80,9 +81,9 @@ def write(kind: str, directory: Path) -> Facts:
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill_wide(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
-    if kind == "plans":
+    if kind in ("plans", "replacement"):
         with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
-            stored_plans.fill(cluster)
+            (stored_plans.fill if kind == "plans" else stored_replacement.fill)(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
     with ExitStack() as running:
         flags, kafka = [*FLAGS, "--input-partitions", 2], None

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches};
 use serde::Deserialize;
 use skewproof_backup::{Backups, Progress};
 use skewproof_checkpoint::{Location, Store};
@@ -130,7 +130,13 @@ async fn storage_of(file: &Path) -> Result<(Arc<dyn Log>, Store)> {
     }
     let Cluster { nodes } = serde_json::from_slice(&std::fs::read(file)?)?;
     let coordinator = nodes.into_iter().find(|node| node.role == "coordinator");
-    match Command::try_parse_from(coordinator.context("it lists no coordinator")?.command)? {
+    // `up` hides these two variables from its nodes. They may be about another cluster.
+    let as_under_up = |node: clap::Command| {
+        (node.mut_arg("kafka", |it| it.env(None))).mut_arg("credentials", |it| it.env(None))
+    };
+    let parser = Command::command().mut_subcommand("node", as_under_up);
+    let words = coordinator.context("it lists no coordinator")?.command;
+    match Command::from_arg_matches(&parser.try_get_matches_from(words)?)? {
         Command::Node(node) => node.open_storage().await,
         _ => anyhow::bail!("its coordinator's command is not `skewproof node`"),
     }

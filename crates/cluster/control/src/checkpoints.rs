@@ -103,6 +103,8 @@ pub enum CheckpointChange {
     AcceptLoss,
     /// For some suspended views, the time by which the records of this checkpoint have all left their ranges.
     Leaving(Version, BTreeMap<ViewId, i64>),
+    /// A cell of the view needs a segment that reads wrongly, and that its checkpoints have had since this version.
+    SegmentUnreadable(ViewId, Version, String),
 }
 
 impl Checkpoint {
@@ -404,6 +406,9 @@ impl ControlState {
             }
             CheckpointChange::Unreadable(subject, version, why) => {
                 self.mark_unreadable(subject, version, &why)
+            }
+            CheckpointChange::SegmentUnreadable(view, since, why) => {
+                self.do_without_segment(view, since, &why)
             }
             CheckpointChange::Leaving(version, times) => self.note_leaving(version, times),
             CheckpointChange::AcceptLoss => self.retention.may_lose_archives = true,

@@ -5,6 +5,11 @@
 //! begins, and the control state keeps the offsets at which each began. A record's era follows from
 //! those, and is the same however often the record is read.
 //!
+//! Partitions are cut at their own pace, so a deletion can enter long before an older record that was acknowledged
+//! first. **An era therefore ends only once the cuts have passed all that the log held when its time was up.**
+//! And a table that gains or loses a column has two copies for a while, which must forget at the same places. The
+//! new one starts with the old one's eras, and neither begins another until one has gone.
+//!
 //! While the log holds all of a table's records, the table can be built from it again, so no era
 //! that the log holds is dropped. Eras grow longer instead, once there are very many. Their number
 //! then follows the logarithm of the log's age.
@@ -95,10 +100,35 @@ impl ControlState {
         self.eras.get(&view).cloned().unwrap_or_default()
     }
 
+    /// Whether some era's time is up, and it waits for [`Time::entered_micros`](crate::time::Time) to show that.
+    pub fn has_era_awaiting_input(&self) -> bool {
+        self.eras.iter().any(|(view, eras)| {
+            let table = self.layout.views.get(view).and_then(|it| it.view.table());
+            table.is_some_and(|it| {
+                eras.is_over(it, self.clock_micros) && !eras.is_over(it, self.time.entered_micros)
+            })
+        })
+    }
+
     /// Begins the eras that are due at `cut`, which is the next, and returns each table's era.
     pub(crate) fn advance_eras(&mut self, cut: &Cut) -> BTreeMap<ViewId, i64> {
         (self.eras).retain(|view, _| self.layout.views.contains_key(view));
         let is_retraced = self.do_sinks_hold_input();
+        let now = if self.rules.eras_wait {
+            self.time.entered_micros
+        } else {
+            self.clock_micros
+        };
+        let altered = self
+            .catalog
+            .replacements()
+            .iter()
+            .filter(|it| self.rules.eras_wait && it.stream.is_some());
+        let copies = Vec::from_iter(
+            altered
+                .filter_map(|it| Some([it.views.first()?.0, it.id()]))
+                .flatten(),
+        );
         // Tables are always prompt.
         for &view in &*self.layout.index().prompt {
             let deployment = &self.layout.views[&view];
@@ -107,11 +137,11 @@ impl ControlState {
             };
             let eras = self.eras.entry(view).or_default();
             // A build may be replaying the oldest eras.
-            if deployment.lifecycle.build().is_some() || !eras.is_over(table, self.clock_micros) {
+            if deployment.lifecycle.build().is_some() || !eras.is_over(table, now) {
                 continue;
             }
             // So may a stand-in for a sink.
-            if is_retraced {
+            if is_retraced || copies.contains(&view) {
                 continue;
             }
             while eras.drop_oldest(self.retention.origin_version()) {}

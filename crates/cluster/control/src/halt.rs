@@ -13,11 +13,12 @@
 //! who knows better can therefore [lift](Halt::lifted_by) it, by the number in the halt's message.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterId, Mark, Position};
+use crate::{ClusterId, ControlState, Mark, Position};
 
 /// Losses beyond this number are not recorded. A node that knows of one reports it again later.
 const MAX_LOSSES: usize = 64;
@@ -107,9 +108,25 @@ impl Halt {
 
     /// The halt that remains, if any, once the loss that was reported at `report` has been
     /// repaired.
-    pub(crate) fn without(mut self, report: Mark) -> Option<Self> {
+    fn without(mut self, report: Mark) -> Option<Self> {
         self.0.retain(|(known, _)| *known != report);
         (!self.0.is_empty()).then_some(self)
+    }
+}
+
+impl ControlState {
+    /// Forgets the loss that was reported at `report`. If that was of control entries, an operator may have given them
+    /// up, and the input may still have records of the streams that they created. Those then count as dropped.
+    pub(crate) fn withdraw_loss(&mut self, report: Mark) {
+        let Some(halt) = self.halted.take() else {
+            return;
+        };
+        let skipped = self.rules.ids_skipped_after_loss;
+        if skipped > 0 && self.catalog.seed.is_some() && halt.liftable().any(|it| it == report) {
+            Arc::make_mut(&mut self.catalog).last_id += skipped;
+            self.catalog_epoch += 1;
+        }
+        self.halted = halt.without(report);
     }
 }
 

@@ -103,7 +103,9 @@ impl ControlState {
         {
             let replaced = BTreeSet::from_iter(replacement.views.iter().map(|(old, _)| *old));
             // An old view still reads the inner views that its successor does without.
+            // Format 26 dropped those at once, and only its leaders logged no pins.
             let outer = (replacement.views.iter()).filter_map(|(_, new)| before.view(&new.name));
+            let outer = outer.filter(|_| self.rules.has_pins);
             let mut parts = replaced.clone();
             parts.extend(outer.flat_map(|it| before.inner_views(it)).map(|it| it.id));
             let old = parts.into_iter().flat_map(|it| self.providers(it));

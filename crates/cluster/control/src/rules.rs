@@ -18,6 +18,11 @@ pub struct Rules {
     pub holds_in_doubt: bool,
     /// Whether a suspended view holds its records until they have left its range. Format 26 went by a forecast.
     pub has_pins: bool,
+    /// So many ids are left out after a halt for lost control entries, which may have given them to streams.
+    pub ids_skipped_after_loss: u64,
+    /// Whether a table's eras wait for the input that the log holds, and for a copy of the table that is being built.
+    /// Format 27 went by the running time alone.
+    pub eras_wait: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -60,6 +65,8 @@ impl Rules {
         Self {
             holds_in_doubt: true,
             has_pins: true,
+            eras_wait: true,
+            ids_skipped_after_loss: 1 << 16,
             recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
@@ -72,6 +79,8 @@ impl Default for Rules {
         Self {
             holds_in_doubt: false,
             has_pins: false,
+            eras_wait: false,
+            ids_skipped_after_loss: 0,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,

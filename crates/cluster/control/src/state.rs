@@ -340,7 +340,7 @@ impl ControlState {
                 Ok(())
             }
             Command::Resume(report) => {
-                self.halted = self.halted.take().and_then(|halt| halt.without(report));
+                self.withdraw_loss(report);
                 Ok(())
             }
             Command::Keep(new) => {

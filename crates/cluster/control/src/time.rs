@@ -41,6 +41,9 @@ pub struct Time {
     pub jumps: Vec<Jump>,
     /// The views whose checkpoints lack records that have come back into range.
     pub(crate) gaps: BTreeMap<ViewId, Gap>,
+    /// A running time such that the cuts have passed all that the log held then. See `eras.rs`.
+    #[serde(default)]
+    pub entered_micros: i64,
 }
 
 /// A large step forward of the version time, after an outage or because the clocks are wrong.
@@ -66,6 +69,8 @@ pub enum TimeChange {
     Accept(Version),
     /// The log lacks what this view needs after a fall, so it is built from its checkpoint.
     CannotReplay(ViewId),
+    /// Gives a later [`Time::entered_micros`].
+    Entered(i64),
 }
 
 impl Time {
@@ -169,6 +174,7 @@ impl ControlState {
             }
             TimeChange::Accept(version) => self.time.jumps.retain(|jump| jump.after > version),
             TimeChange::CannotReplay(view) => self.give_up_replay(view),
+            TimeChange::Entered(micros) => return self.time.entered_micros = micros,
         }
         self.prune_checkpoints();
     }

@@ -90,6 +90,23 @@ impl ControlState {
         self.checkpoint_attempt = None;
     }
 
+    /// Has `view` built again, without the checkpoints from the version `since` on.
+    pub(crate) fn do_without_segment(&mut self, view: ViewId, since: Version, why: &str) {
+        let subject = Subject::View(view);
+        let versions = Vec::from_iter(self.checkpoints.of(subject).map(|it| it.version));
+        for version in versions.into_iter().filter(|it| *it >= since) {
+            self.mark_unreadable(subject, version, why);
+        }
+        if self
+            .layout
+            .views
+            .get(&view)
+            .is_some_and(|it| it.lifecycle.is_active())
+        {
+            self.drop_cells(view, why, Event::Restart);
+        }
+    }
+
     /// Suspends a view that neither its checkpoints nor the log could serve.
     pub(crate) fn await_readable(&mut self, view: ViewId, why: String) {
         let own = (Subject::View(view), 0)..=(Subject::View(view), Version::MAX);

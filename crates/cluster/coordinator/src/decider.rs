@@ -36,6 +36,7 @@ pub struct Decider {
     pub schedule: checkpoints::CheckpointSchedule,
     pub striding: Striding,
     pub entered: crate::entering::Entered,
+    pub backlog_ends: crate::backlog_ends::BacklogEnds,
     pub lag: LagMonitor,
     pub routers: Routers,
     activation: crate::activation::Activation,
@@ -76,6 +77,7 @@ impl Decider {
             schedule: checkpoints::CheckpointSchedule::default(),
             striding: Striding::default(),
             entered: Default::default(),
+            backlog_ends: Default::default(),
             lag: LagMonitor::default(),
             routers: Routers::default(),
             activation: Default::default(),
@@ -226,6 +228,7 @@ impl Decider {
             changes.extend(entered);
             changes.push(Change::Cut(cut));
             changes.extend(endings.take_while(|_| is_full));
+            changes.extend(self.backlog_ends.change(&self.state));
         }
         // A leader that hears no router stays quiet, so that a better connected one can take over.
         let show_life =
@@ -342,6 +345,9 @@ impl Decider {
         let needs_calm = (self.schedule).needs_calm(liveness.now, self.policy.checkpoint_interval);
         let assignment = (self.routers).review(state, liveness, self.positions.len(), needs_calm);
         let mut changes = membership::changes(&state.layout, liveness);
+        if changes.is_empty() {
+            changes.extend(crate::uncopied::change(state, liveness));
+        }
         if assignment != state.layout.assignment {
             changes.push(Change::AssignRouters(assignment));
         }

@@ -15,6 +15,7 @@
 
 mod activation;
 mod announcements;
+mod backlog_ends;
 mod builds;
 mod catching_up;
 mod checkpoints;
@@ -70,6 +71,7 @@ mod stuck_sharing;
 mod survivors;
 mod suspects;
 mod twins;
+mod uncopied;
 mod views;
 mod width;
 mod witnesses;
@@ -205,11 +207,14 @@ pub async fn run(
         snapshots: Snapshots::default(),
         has_input: Rc::default(),
     };
+    let ends = coordinator.decider.backlog_ends.clone();
+    let ends = ends.watch(lifter.clone(), coordinator.endpoint.node().clone());
     tokio::select! {
         biased;
         result = follower.run() => result,
         error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
+        never = ends => match never {},
         never = lifter.lift_halt(mistaken_halt) => match never {},
     }
 }

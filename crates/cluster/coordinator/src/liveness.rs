@@ -372,6 +372,8 @@ impl Liveness {
             "it closed its connection, and opened no other".into()
         } else if self.has_lost_segments(node) {
             "its disk lost rows that had been frozen".into()
+        } else if self.lacks_store(node) && self.is_fit(node) && self.is_on_time(node) {
+            "it alone cannot read the store, which has some of its frozen rows".into()
         } else if self.slow_workers.is_sick(node) && self.is_on_time(node) {
             "it was far slower than the other workers".into()
         } else if self.is_dead(node) || !self.is_quarantined(node) {

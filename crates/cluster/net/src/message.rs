@@ -520,7 +520,8 @@ pub struct NodeReport {
 impl NodeReport {
     /// Removes the source reports of builds that have ended.
     pub fn forget_ended_builds(&mut self, layout: &Layout) {
-        self.sources.retain(|it| layout.is_building(it.grid));
+        self.sources
+            .retain(|it| it.grid == SourceReport::ATTACHED || layout.is_building(it.grid));
     }
 }
 
@@ -542,6 +543,12 @@ pub struct SourceReport {
     pub source: usize,
     /// What happened.
     pub outcome: Outcome,
+}
+
+impl SourceReport {
+    /// Stands for the grid of a build that may have ended. The source is then the id of a cell that was attached, and
+    /// the outcome is that of copying one of its segments from the store, if that is overdue or has failed.
+    pub const ATTACHED: GridId = GridId::MAX;
 }
 
 /// The result of delivering one source of a build's history.

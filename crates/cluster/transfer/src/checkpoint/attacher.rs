@@ -85,12 +85,13 @@ impl Restorer {
     /// `hand_over` is given the cell and a base for its next checkpoint, before the cell is sent any load.
     pub async fn attach(
         mut self,
-        build: Attached,
+        mut build: Attached,
         (version, address, index): (Version, Extent, CellIndex),
         hand_over: impl FnOnce(Cell, Option<Base>),
     ) -> Outcome {
         let (started, program) = (Instant::now(), self.program.clone());
         let view = &program.view().name;
+        build.trial.cell = (program.view().id, build.ids[index]);
         let attaching = async {
             let mut manifest = self.reader().manifest(address).await?;
             (manifest.pages).retain(|(alias, _), _| program.is_attached(*alias));

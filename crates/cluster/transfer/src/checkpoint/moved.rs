@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_checkpoint::Extent;
-use skewproof_control::Build;
+use skewproof_control::{Build, CellId};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{MovedKeys, Program, join_graph};
 
@@ -24,6 +24,8 @@ pub struct Attached {
     pub(super) manifest: Extent,
     /// The build's other new cells.
     others: Vec<CellIndex>,
+    /// Those of all its cells.
+    pub(super) ids: Vec<CellId>,
     pub(super) plan: Arc<Plan>,
     pub(super) time_micros: i64,
     /// Otherwise the old cells go on serving until the build ends.
@@ -42,6 +44,7 @@ impl Attached {
             manifest: build.attached().next()?.1,
             others: Vec::from_iter(new.map(|it| it.0).filter(|it| !cells.contains(it))),
             cells,
+            ids: build.grid.cells.iter().map(|it| it.id).collect(),
             plan: build.grid.plan.clone(),
             time_micros: build.time_micros,
             is_recovery: build.takeovers.is_some(),

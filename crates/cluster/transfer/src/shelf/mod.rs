@@ -6,8 +6,9 @@
 //! place has it, the segment is *lost*. The worker's heartbeats then say so, it is evicted, and its cells are
 //! recovered as if it had died. Whoever needs the bytes meanwhile waits.
 //!
-//! A segment that a build takes from a checkpoint is *on trial* until that build's source has been delivered. Its
-//! loss then says nothing against the worker, whose other cells may be the only good copies. It fails only the source.
+//! A segment that a build takes from a checkpoint is *on trial* until the disk has had it. Its loss then says nothing
+//! against the worker, whose other cells may be the only good copies. It fails the build's source, or if that has
+//! ended, has only its own view built again.
 
 mod chunks;
 mod segment;
@@ -23,8 +24,9 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use skewproof_checkpoint::{Extent, Store};
+use skewproof_control::{CellId, Subject, ViewId};
 use skewproof_join::{SegmentFile, Shelf};
-use skewproof_net::{Endpoint, lock};
+use skewproof_net::{Endpoint, Outcome, SourceReport, lock};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -103,9 +105,43 @@ fn with_places<T>(segment: &Weak<Segment>, visit: impl FnOnce(&mut Places) -> T)
     Some(visit(&mut lock(&segment.upgrade()?.places)))
 }
 
-async fn read_whole(blobs: &Blobs, address: Extent) -> Result<Bytes, String> {
+/// While that is overdue, the heartbeats name the `cell` that waits. No cell has the id 0.
+async fn read_whole(blobs: &Blobs, address: Extent, cell: CellId) -> Result<Bytes, String> {
     let read = async |store: &Store| store.get_parts(address.blob, address.part.as_slice()).await;
-    (blobs.retrying(read).await?.pop()).ok_or_else(|| "a segment is in no pack".into())
+    let source = (SourceReport::ATTACHED, cell as usize);
+    (blobs.retrying_for(source, read).await?.pop()).ok_or_else(|| "a segment is in no pack".into())
+}
+
+/// Has the heartbeats say that the checkpoints of a cell lack its segment at `address`, until that is dropped.
+async fn report_damage(
+    segment: &Weak<Segment>,
+    ((view, cell), address): ((ViewId, CellId), Extent),
+    why: String,
+    endpoint: &Endpoint,
+) -> Option<()> {
+    tracing::error!(
+        view,
+        "the store has lost a segment, so its view will be built again: {why}"
+    );
+    let (grid, source) = (SourceReport::ATTACHED, cell as usize);
+    let outcome = Outcome::Damaged {
+        subject: Subject::View(view),
+        checkpoint: address.blob.version,
+        why,
+    };
+    endpoint.report().sources.push(SourceReport {
+        grid,
+        source,
+        outcome,
+    });
+    endpoint.hurry_report();
+    until(segment, |_| false).await;
+    let sources = &mut endpoint.report().sources;
+    let is_own = |it: &SourceReport| {
+        (it.grid, it.source) == (grid, source) && matches!(it.outcome, Outcome::Damaged { .. })
+    };
+    sources.remove(sources.iter().position(is_own)?);
+    None
 }
 
 /// Waits until a segment's places pass a test. Gives `None` once it has been dropped.
@@ -141,7 +177,7 @@ impl WorkerShelf {
                 sleep(ABSENT_PAUSE).await;
             }
             if is_absent() {
-                read_whole(blobs, address).await?;
+                read_whole(blobs, address, 0).await?;
             }
         }
         Ok(())
@@ -197,14 +233,17 @@ impl WorkerShelf {
                 }
                 if let Err(why) = self.fetch(&segment, blobs).await? {
                     drop(turn);
-                    let trial = with_places(&segment, |places| {
+                    let (trial, address) = with_places(&segment, |places| {
                         places.is_lost = true;
-                        places.trial.clone()
+                        (places.trial.clone(), places.address())
                     })?;
-                    if trial.is_some_and(|it| it.fail(why)) {
-                        return None;
-                    }
-                    return self.report_loss(&segment, endpoint).await;
+                    return match trial.zip(address) {
+                        Some((trial, _)) if trial.fail(why.clone()) => None,
+                        Some((trial, address)) => {
+                            report_damage(&segment, (trial.cell, address), why, endpoint).await
+                        }
+                        None => self.report_loss(&segment, endpoint).await,
+                    };
                 }
                 if turn.is_none() {
                     sleep(DISK_RETRY_PAUSE).await;
@@ -217,7 +256,9 @@ impl WorkerShelf {
                 let was_full = self.is_full.swap(written.is_err(), Relaxed);
                 match written {
                     Ok(copy) => {
-                        with_places(&segment, |it| (it.memory, it.disk) = (None, Some(copy)));
+                        with_places(&segment, |it| {
+                            (it.memory, it.disk, it.trial) = (None, Some(copy), None)
+                        });
                         return Some(());
                     }
                     Err(_) if was_full => {}
@@ -243,10 +284,11 @@ impl WorkerShelf {
     /// Reads a segment into memory, with repairs, or says why the store does not have it.
     async fn fetch(&self, segment: &Weak<Segment>, blobs: &Blobs) -> Option<Result<(), String>> {
         let mut outcome = Err("a segment has not been saved".into());
+        let cell = with_places(segment, |it| it.trial.as_ref().map_or(0, |it| it.cell.1))?;
         for address in with_places(segment, |places| places.addresses())? {
             let fetched = tokio::select! {
                 biased;
-                fetched = read_whole(blobs, address) => fetched,
+                fetched = read_whole(blobs, address, cell) => fetched,
                 _ = until(segment, |_| false) => return None,
             };
             let segment = segment.upgrade()?;

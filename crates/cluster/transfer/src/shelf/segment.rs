@@ -47,7 +47,7 @@ pub(super) struct Places {
     /// Whether reading it in parts has failed, or has cost more than reading it all.
     pub is_needed_whole: bool,
     pub is_lost: bool,
-    /// That of the source which took it from a checkpoint.
+    /// That of the source which took it from a checkpoint, until the disk has had it.
     pub trial: Option<Trial>,
 }
 

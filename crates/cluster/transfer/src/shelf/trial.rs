@@ -3,6 +3,7 @@
 //! **Invariant:** a trial has one verdict. So each loss either fails the build's source, or comes after that source
 //! has ended well, and no build can finish with a loss that nobody was told of.
 
+use skewproof_control::{CellId, ViewId};
 use tokio::sync::watch;
 
 enum Verdict {
@@ -12,7 +13,11 @@ enum Verdict {
 
 /// Shared by one source of a build and the segments that it has opened.
 #[derive(Clone, Default)]
-pub(crate) struct Trial(watch::Sender<Option<Verdict>>);
+pub(crate) struct Trial {
+    verdict: watch::Sender<Option<Verdict>>,
+    /// The view and the cell that go on needing those segments, if the source attaches one.
+    pub cell: (ViewId, CellId),
+}
 
 impl Trial {
     /// Notes that a segment is lost. Returns false if the source has ended, and so will not report that.
@@ -22,7 +27,7 @@ impl Trial {
 
     /// Runs the source's `work`, unless a segment is lost first. Its reads of that one would wait for ever.
     pub async fn run(&self, work: impl Future<Output = Result<(), String>>) -> Result<(), String> {
-        let mut verdict = self.0.subscribe();
+        let mut verdict = self.verdict.subscribe();
         let outcome = tokio::select! {
             biased;
             _ = verdict.wait_for(Option::is_some) => Ok(()),
@@ -33,8 +38,8 @@ impl Trial {
 
     /// Returns the verdict that stands.
     fn decide(&self, verdict: Verdict) -> Result<(), String> {
-        self.0.send_modify(|it| _ = it.get_or_insert(verdict));
-        match &*self.0.borrow() {
+        self.verdict.send_modify(|it| _ = it.get_or_insert(verdict));
+        match &*self.verdict.borrow() {
             Some(Verdict::Failed(why)) => Err(why.clone()),
             _ => Ok(()),
         }
@@ -57,7 +62,7 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_loss_after_the_source_has_ended_is_left_to_the_worker() {
+    async fn a_loss_after_the_source_has_ended_is_left_to_the_shelf() {
         let trial = Trial::default();
         assert_eq!(trial.run(async { Ok(()) }).await, Ok(()));
         assert!(!trial.fail("damaged".into()));
