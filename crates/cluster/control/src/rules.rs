@@ -23,6 +23,8 @@ pub struct Rules {
     /// Whether a table's eras wait for the input that the log holds, and for a copy of the table that is being built.
     /// Format 27 went by the running time alone.
     pub eras_wait: bool,
+    /// Whether a recovery that falls back on a living cell leaves its grid to be resynced again. Format 27 did not.
+    pub resyncs_returned_cells: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -67,6 +69,7 @@ impl Rules {
             has_pins: true,
             eras_wait: true,
             ids_skipped_after_loss: 1 << 16,
+            resyncs_returned_cells: true,
             recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
@@ -81,6 +84,7 @@ impl Default for Rules {
             has_pins: false,
             eras_wait: false,
             ids_skipped_after_loss: 0,
+            resyncs_returned_cells: false,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,
