@@ -82,6 +82,7 @@ impl Drop for Errand {
 impl Snapshot {
     /// The records of this version that `asked` reads from a stream, or its aggregate of them.
     pub async fn records(&self, asked: crate::Read<'_>) -> Result<Fetched, SqlError> {
+        self.check_not_in_doubt(&asked.rows().view)?;
         self.with_retries(|| async { self.check_no_half_commit(&asked.rows().view) })
             .await?;
         let cut = self.pin.state.cut_after(self.version().saturating_sub(1));

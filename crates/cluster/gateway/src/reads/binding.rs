@@ -34,12 +34,7 @@ fn is_same<T>(then: Option<&Arc<T>>, now: Option<&Arc<T>>) -> bool {
 impl Marker {
     /// The oldest version of `view` that a reader who is bound here may take. It returns once that has been cut.
     pub async fn first_version(&self, view: &View) -> Result<Version, SqlError> {
-        if self.state.commits.is_empty() {
-            return Ok(self.state.head());
-        }
-        let choose = |state: &ControlState| pinned(state, view);
-        Box::pin(self.client.until_rows_match_catalog(&choose)).await?;
-        Ok(self.client.0.control.state().head())
+        Ok((self.client.after_commits(self.state.clone(), view).await?).head())
     }
 
     /// Whether a statement that was bound here to `view` would mean the same in a `later` catalog. It may have
