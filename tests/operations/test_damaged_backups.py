@@ -44,7 +44,7 @@ def test_a_backup_is_of_the_named_cluster_whatever_the_shell_exports(tmp_path: P
         assert taken.returncode == 0, taken.stderr
 
 
-@pytest.mark.parametrize("fixture", ["26-kafka"])
+@pytest.mark.parametrize("fixture", ["26-kafka", "27-kafka"])
 def test_a_backup_appends_nothing_to_the_log_of_an_earlier_release(tmp_path: Path, fixture: str) -> None:
     with unpacked(fixture, tmp_path) as stored:
         assert stored.kafka
