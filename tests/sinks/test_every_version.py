@@ -250,3 +250,13 @@ def test_no_good_row_is_missed_beside_one_that_fails(tmp_path: Path, webhook: We
         (gap,) = (it for it in webhook.changes() if "gap" in it)
         assert gap["sequence"] == 2 * KEYS and "division by zero" in gap["error"]
         cluster.await_rows("SELECT state, gaps FROM skewproof.sinks", [("failing", 1)])
+
+
+def test_a_sink_begins_with_the_records_of_its_own_commit(tmp_path: Path, webhook: Webhook) -> None:
+    with Cluster(tmp_path, workers=1) as cluster:
+        for key in range(1, 6):
+            cluster.sql(f"CREATE TABLE t{key} (k INT PRIMARY KEY); INSERT INTO t{key} VALUES ({key})")
+            cluster.sql(f"BEGIN; DELETE FROM t{key}; CREATE SINK s{key} FROM t{key} {webhook.options}; COMMIT")
+            cluster.sql(f"INSERT INTO t{key} VALUES (-{key})")
+        eventually(lambda: {it["row"]["k"] for it in list(webhook.arrivals)} >= set(range(-5, 0)))
+        assert all(it["row"]["k"] < 0 for it in webhook.arrivals)

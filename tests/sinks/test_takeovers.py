@@ -3,6 +3,7 @@
 import itertools
 import json
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -16,6 +17,7 @@ HOT = """CREATE TABLE load (k INT PRIMARY KEY, cpu INT, pad TEXT); CREATE STREAM
     CREATE MATERIALIZED VIEW hot AS SELECT k, pad FROM load WHERE cpu > 90"""
 # The trail always keeps 64.
 MANY_VERSIONS = 100
+THROTTLED_TURNS = 150
 
 
 class Site:
@@ -126,11 +128,12 @@ def test_a_gateway_that_wakes_does_not_set_aside_what_another_has_delivered(site
 
 def test_a_new_address_gets_no_old_change_even_from_another_gateway(site: Site) -> None:
     site.webhook.answer = lambda body: 413 if b'"k":2' in body else 200
+    known = len(site.webhook.arrivals)
     site.cluster.sql(f"ALTER SINK pager SET (webhook = '{site.webhook.base}/new')")
     site.cluster.kill(site.owner)
     site.put(2, 99)
     site.await_marker(3)
-    assert [it["sequence"] for it in site.webhook.arrivals].count(0) == 1
+    assert 0 not in [it["sequence"] for it in site.webhook.arrivals[known:]]
 
 
 def test_quiet_versions_do_not_outrun_a_slow_router_that_retraces(tmp_path: Path, webhook: Webhook) -> None:
@@ -145,15 +148,20 @@ def test_quiet_versions_do_not_outrun_a_slow_router_that_retraces(tmp_path: Path
         cluster.revive("worker-0")
 
         def has_caught_up() -> bool:
-            """The router runs only for moments, and hears of each version late."""
+            """The router runs for a tenth of the time, so the gateway reports while its call waits."""
             cluster.kill("router-0", signal.SIGSTOP)
-            cluster.post("other", "feed", next(numbers), b'{"n": 0}')
-            is_done = webhook.story() == story or bool(webhook.gaps())
+            for _ in range(9):
+                cluster.post("other", "feed", next(numbers), b'{"n": 0}')
+                time.sleep(0.01)
             cluster.kill("router-0", signal.SIGCONT)
-            return is_done
+            time.sleep(0.01)
+            return (2, -1) in webhook.story() or bool(webhook.gaps())
 
         numbers = itertools.count()
-        eventually(has_caught_up)
+        for _ in range(THROTTLED_TURNS):
+            if has_caught_up():
+                break
+        eventually(lambda: (2, -1) in webhook.story() or webhook.gaps())
         assert (webhook.story(), webhook.gaps()) == (story, [])
 
 

@@ -14,7 +14,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{OnError, Selection, Sink};
 
-use crate::{ControlState, Cut, Upstream, Version, ViewId};
+use crate::{ControlState, Cut, StageId, Upstream, Version, ViewId};
 
 /// Every frame lists the views that are held for longer than the rest. Once they are more than this, those
 /// that are no further behind than [`USUAL_LAG`] are held together with all others.
@@ -54,12 +54,57 @@ pub(crate) struct SinkPlace {
     replaced: Vec<Arc<SinkSource>>,
     /// The deployments that it may read.
     pub providers: Arc<[ViewId]>,
+    /// `None` in format 27, where a sink began with the next version.
+    #[serde(default)]
+    beginning: Option<Beginning>,
+}
+
+/// A sink begins with the first version that has the records of every commit whose definitions came before it.
+#[derive(Clone, Serialize, Deserialize)]
+enum Beginning {
+    /// No version has been cut since it was created.
+    New,
+    Awaiting(Vec<StageId>),
+    At(Version),
 }
 
 impl ControlState {
     /// The version up to which the sink with this id has saved its changes.
     pub fn sink_version(&self, sink: u64) -> Option<Version> {
         self.sinks.get(&sink).map(|it| it.saved)
+    }
+
+    /// The first version that the sink with this id may read, once that has been cut.
+    pub fn sink_beginning(&self, sink: u64) -> Option<Version> {
+        match self.sinks.get(&sink)?.beginning {
+            None => Some(0),
+            Some(Beginning::At(version)) => Some(version),
+            Some(Beginning::New | Beginning::Awaiting(_)) => None,
+        }
+    }
+
+    /// Has the new sinks begin with the next version, if they can.
+    pub(crate) fn begin_sinks(&mut self, version: Version) {
+        let next = |place: &SinkPlace| {
+            let sources = (place.providers.iter()).flat_map(|it| self.layout.with_sources(*it));
+            let is_read = |stage: &&StageId| {
+                (sources.clone()).any(|it| it.view.streams().any(|it| it.id == stage.stream))
+            };
+            let stages = match place.beginning.as_ref()? {
+                Beginning::New => Vec::from_iter(self.commits.behind_catalog().filter(is_read)),
+                Beginning::Awaiting(all) => all.iter().filter(|it| self.commits.has(it)).collect(),
+                Beginning::At(_) => return None,
+            };
+            Some(match stages.is_empty() {
+                true => Beginning::At(version),
+                false => Beginning::Awaiting(stages.into_iter().copied().collect()),
+            })
+        };
+        let changes = (self.sinks.iter()).filter_map(|(id, place)| Some((*id, next(place)?)));
+        for (id, beginning) in Vec::from_iter(changes) {
+            let place = Arc::make_mut(&mut self.sinks).entry(id);
+            place.and_modify(|it| it.beginning = Some(beginning));
+        }
     }
 
     /// What `sink` reads at `version`, unless it has been dropped.
@@ -134,6 +179,7 @@ impl ControlState {
             let mut place = self.sinks.get(&sink.id).cloned().unwrap_or(SinkPlace {
                 saved: self.head(),
                 read: self.head(),
+                beginning: Some(Beginning::New),
                 ..SinkPlace::default()
             });
             let own = self.catalog.view(&sink.view).into_iter();

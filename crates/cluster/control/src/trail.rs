@@ -139,6 +139,7 @@ impl ControlState {
         if self.sinks.is_empty() && cut.owed_after.is_none() {
             return self.trail.clear();
         }
+        self.begin_sinks(cut.version);
         let uptime_micros = self.trail.back().map_or(0, |last| {
             let step = cut.time_micros.saturating_sub(last.time_micros);
             (last.uptime_micros).saturating_add(step.clamp(0, LONGEST_STEP_MICROS))

@@ -18,7 +18,7 @@ use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use skewproof_control::Version;
+use skewproof_control::{ControlState, Version};
 use skewproof_input::Receipt;
 use skewproof_net::lock;
 use skewproof_query::Sink;
@@ -197,6 +197,8 @@ impl Runner {
     }
 
     async fn carry_on(&self, sinks: &Arc<Sinks>) -> Result<Infallible> {
+        let has_begun = |it: &ControlState| it.sink_beginning(self.sink.id).is_some();
+        sinks.client.0.control.until(has_begun).await;
         // A journal that is read after this has all that the state says it has.
         let control = sinks.client.fresh_state().await?;
         let saved = control.sink_version(self.sink.id);
@@ -212,7 +214,8 @@ impl Runner {
             journal.push(serde_json::from_str(&body)?);
         }
         // The journal may have only a part of its last version.
-        let next = journal.version.max(saved + 1);
+        let next =
+            (journal.version.max(saved + 1)).max(control.sink_beginning(self.sink.id).unwrap_or(0));
         journal.presume(None);
         *lock(&self.state) = State {
             look: (pages && journal.numbers.end > 0).then(|| Look::at_version(&control, saved)),
