@@ -158,7 +158,7 @@ fn check_for_renamed_streams(catalog: &Catalog, all: &[Wanted]) -> Result<(), Sq
     });
     let (known, new): (BTreeSet<_>, BTreeSet<_>) =
         streams.partition(|it| catalog.stream(it).is_some());
-    for wanted in all.iter().filter(|_| !new.is_empty()) {
+    for wanted in (all.iter()).filter(|it| !new.is_empty() && it.samples.is_none()) {
         let (name, reads) = (wanted.name()?.1, wanted.sources());
         let stored = match (
             &wanted.definition,
