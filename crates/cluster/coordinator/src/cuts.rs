@@ -278,7 +278,7 @@ pub fn add_dependents(cut: &mut Cut, state: &ControlState, liveness: &Liveness) 
     let striders = all.iter().filter(|(view, _)| !layout.is_prompt(*view));
     let mut versions = Vec::from_iter(striders.map(|(_, version)| *version));
     if versions.len() > MAX_ALWAYS_LISTED && cut.hold.stride.takers != Takers::All {
-        versions.retain(|version| version + MAX_UNLISTED_LAG >= cut.version);
+        versions.retain(|version| version.saturating_add(MAX_UNLISTED_LAG) >= cut.version);
         versions.push(state.last_full());
         let place = versions.len() / LISTED_DIVISOR;
         let usual = *versions.select_nth_unstable(place).1;

@@ -41,7 +41,8 @@ fn has_cells(layout: &Layout, worker: WorkerId) -> bool {
 /// Whether a coordinator that is staying could take the lead now.
 pub fn has_heir(state: &ControlState, liveness: &Liveness) -> bool {
     liveness.staying(Role::Coordinator).any(|node| {
-        (liveness.report(node)).is_some_and(|it| it.version + HEIR_LEVEL_WITHIN >= state.head())
+        (liveness.report(node))
+            .is_some_and(|it| it.version.saturating_add(HEIR_LEVEL_WITHIN) >= state.head())
     })
 }
 

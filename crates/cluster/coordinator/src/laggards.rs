@@ -62,7 +62,7 @@ impl Laggards {
             let patience =
                 timing::COPY_DROPPED_AFTER * if is_alive { 1 << self.doublings.0 } else { 1 };
             if now >= since + patience.max(liveness.starved_silence())
-                && version + KEEPING_UP_VERSIONS >= state.head()
+                && version.saturating_add(KEEPING_UP_VERSIONS) >= state.head()
             {
                 changes.push(Change::DropCopies { view, worker });
                 // A process that has stopped sending heartbeats shows nothing about its speed.

@@ -280,7 +280,9 @@ impl Liveness {
         let (before, seen_at) = std::mem::replace(&mut self.head, (head, self.now));
         if self.now > seen_at + timing::IN_TOUCH_WITHIN {
             for (node, heard) in self.heard.iter_mut() {
-                if node.role == Role::Router && heard.report.version + LEVEL_WITHIN >= before {
+                if node.role == Role::Router
+                    && heard.report.version.saturating_add(LEVEL_WITHIN) >= before
+                {
                     heard.kept_up_at = self.now;
                 }
             }

@@ -42,7 +42,7 @@ impl LostRows {
                 .insert(view, state.head() + UNREPORTED_VERSIONS);
         }
         let may_be_owed = self.deferred_through.get(&view) > Some(&applied)
-            || applied + UNREPORTED_VERSIONS > state.head();
+            || applied.saturating_add(UNREPORTED_VERSIONS) > state.head();
         if may_be_owed && state.footstep(applied).is_some() {
             self.owed_after = self.owed_after.min(Some(applied));
         }

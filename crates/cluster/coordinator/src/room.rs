@@ -146,7 +146,7 @@ impl<'a> Room<'a> {
 
 /// While no worker is, any one has room for all the cells of another.
 fn is_half_full(report: &NodeReport) -> bool {
-    let held: u64 = report.views.iter().map(|work| work.state_bytes).sum();
+    let held = (report.views.iter().map(|work| work.state_bytes)).fold(0, u64::saturating_add);
     report.memory_limit.is_some_and(|limit| held > limit / 2)
 }
 

@@ -104,8 +104,9 @@ pub fn warm_through(
 ) -> Option<Version> {
     let report = liveness.report(router)?;
     let read = (*report.standing_by.get(&(partition as u32))?)?;
-    (read + READ_WITHIN >= report.version && report.version + LEVEL_WITHIN >= state.head())
-        .then_some(read)
+    (read.saturating_add(READ_WITHIN) >= report.version
+        && report.version.saturating_add(LEVEL_WITHIN) >= state.head())
+    .then_some(read)
 }
 
 fn count(assignment: &Assignment, router: &Node) -> usize {

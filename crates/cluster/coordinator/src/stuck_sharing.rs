@@ -36,7 +36,8 @@ struct Effort {
 
 impl Effort {
     fn new(work: ViewWork, heard: &Heard, earlier: Option<&Self>) -> Self {
-        let held = heard.report.views.iter().map(|it| it.limited_bytes).sum();
+        let held =
+            (heard.report.views.iter().map(|it| it.limited_bytes)).fold(0, u64::saturating_add);
         let first = Self {
             last: work,
             cpu_seconds_before: heard.usage.cpu_seconds,
