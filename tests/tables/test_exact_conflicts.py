@@ -1,12 +1,16 @@
 """A conflict is judged by exactly what a transaction has read, and by what has really entered its table."""
 
-from concurrent.futures import ThreadPoolExecutor
-from itertools import count
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
+from http.client import HTTPConnection
+from itertools import count, takewhile
+from urllib.parse import urlsplit
 
 import pytest
 from psycopg import errors
 
-from support.harness import Cluster, ndjson
+from support.channels import Channel, labelled
+from support.harness import PATIENCE, Cluster, ndjson
 from support.stalls import repeating
 
 
@@ -73,18 +77,13 @@ def test_a_producer_that_sends_old_numbers_again_erases_and_fails_no_commit(clus
 
 def test_producers_of_other_keys_do_not_fail_a_reload_that_updates_its_own_rows(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE reloaded (k INT PRIMARY KEY, v TEXT); INSERT INTO reloaded VALUES (-1, 'old')")
-
-    def produce(name: str) -> None:
-        for sequence in count():
-            if committing.done():
-                return
-            cluster.produce("reloaded", name, sequence, ndjson([{"k": sequence % 50, "v": "put"}]))
-
-    with cluster.connect() as session, ThreadPoolExecutor(5) as pool:
+    connection = HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
+    with cluster.connect() as session, ThreadPoolExecutor(1) as pool, closing(Channel(connection, "producer=p")) as channel:
         session.execute("BEGIN; TRUNCATE reloaded; INSERT INTO reloaded VALUES (-2, 'new')")
         session.execute("UPDATE reloaded SET v = upper(v) WHERE k < 0")
         cluster.sql("INSERT INTO reloaded VALUES (0, 'put')")
         committing = pool.submit(session.execute, "COMMIT")
-        list(pool.map(produce, "abcd"))
+        for sequence in takewhile(lambda _: not wait([committing], timeout=0.0002).done, count()):
+            channel.send(labelled("reloaded", sequence, ndjson([{"k": sequence % 50, "v": "put"}])))
         committing.result()
     assert cluster.sql("SELECT * FROM reloaded WHERE k < 0") == [(-2, "NEW")]
