@@ -8,6 +8,6 @@
 
 **The fix.** A claim has a [`Reach`](../crates/storage/input/src/guard.rs). A reload's holds back all the table's commits, and names only the keys of stored rows that it read.
 
-**The tests.** `a_claim_on_a_table_holds_every_commit_back_and_is_broken_only_by_its_keys` in [`repeats.rs`](../crates/storage/input/tests/repeats.rs), and `test_producers_of_other_keys_do_not_fail_a_reload_that_updates_its_own_rows` in [`test_exact_conflicts.py`](../tests/tables/test_exact_conflicts.py).
+**The tests.** `a_claim_on_a_table_holds_every_commit_back_and_is_broken_only_by_its_keys` in [`repeats.rs`](../crates/storage/input/tests/repeats.rs). `test_producers_of_other_keys_do_not_fail_a_reload_that_updates_its_own_rows` in [`test_exact_conflicts.py`](../tests/tables/test_exact_conflicts.py) runs the whole case, but passed on 7deaab8c too, where a moment without a put lets the commit through.
 
 **The cost.** A byte in each claim, in format 28.

@@ -1,9 +1,9 @@
 """A conflict is judged by exactly what a transaction has read, and by what has really entered its table."""
 
-from concurrent.futures import ThreadPoolExecutor, wait
+import time
 from contextlib import closing
 from http.client import HTTPConnection
-from itertools import count, takewhile
+from itertools import count
 from urllib.parse import urlsplit
 
 import pytest
@@ -76,14 +76,31 @@ def test_a_producer_that_sends_old_numbers_again_erases_and_fails_no_commit(clus
 
 
 def test_producers_of_other_keys_do_not_fail_a_reload_that_updates_its_own_rows(cluster: Cluster) -> None:
-    cluster.sql("CREATE TABLE reloaded (k INT PRIMARY KEY, v TEXT); INSERT INTO reloaded VALUES (-1, 'old')")
-    connection = HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
-    with cluster.connect() as session, ThreadPoolExecutor(1) as pool, closing(Channel(connection, "producer=p")) as channel:
-        session.execute("BEGIN; TRUNCATE reloaded; INSERT INTO reloaded VALUES (-2, 'new')")
-        session.execute("UPDATE reloaded SET v = upper(v) WHERE k < 0")
-        cluster.sql("INSERT INTO reloaded VALUES (0, 'put')")
-        committing = pool.submit(session.execute, "COMMIT")
-        for sequence in takewhile(lambda _: not wait([committing], timeout=0.0002).done, count()):
-            channel.send(labelled("reloaded", sequence, ndjson([{"k": sequence % 50, "v": "put"}])))
-        committing.result()
-    assert cluster.sql("SELECT * FROM reloaded WHERE k < 0") == [(-2, "NEW")]
+    fill = "INSERT INTO reloaded SELECT -i, '{}' FROM generate_series(1, 20000) i"
+    cluster.sql(f"CREATE TABLE reloaded (k INT PRIMARY KEY, v TEXT); {fill.format('old')}")
+    connection, numbers = HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE), count()
+
+    def put() -> None:
+        sequence = next(numbers)
+        channel.send(labelled("reloaded", sequence, ndjson([{"k": sequence % 50, "v": "put"}])))
+        time.sleep(0.001)
+
+    with cluster.connect() as session, closing(Channel(connection, "producer=p&answer_every_ms=1000")) as channel, repeating(put):
+        session.execute(f"BEGIN; TRUNCATE reloaded; {fill.format('new')}; UPDATE reloaded SET v = upper(v) WHERE k = -1")
+        cluster.sql("INSERT INTO reloaded VALUES (100, 'put')")
+        session.execute("COMMIT")
+    assert cluster.sql("SELECT v, count(*) FROM reloaded WHERE k < 0 GROUP BY v ORDER BY 2") == [("NEW", 1), ("new", 19999)]
+
+
+@pytest.mark.parametrize(
+    "kind", ["(k INT PRIMARY KEY, v INT)", "(k INT, v INT)", "(k INT PRIMARY KEY, v INT NOT NULL) WITH (version_column = 'v')"]
+)
+def test_two_reloads_of_empty_tables_do_not_mix(cluster: Cluster, kind: str) -> None:
+    cluster.sql(f"DROP TABLE IF EXISTS passed, failed; CREATE TABLE passed {kind}; CREATE TABLE failed {kind}")
+    with cluster.connect(0) as first, cluster.connect(1) as second:
+        for session, name in [(first, "passed"), (second, "failed")]:
+            session.execute(f"BEGIN; TRUNCATE passed; TRUNCATE failed; INSERT INTO {name} VALUES (1, 1)")
+        first.execute("COMMIT")
+        with pytest.raises(errors.SerializationFailure):
+            second.execute("COMMIT")
+    assert cluster.sql("SELECT (SELECT count(*) FROM passed), (SELECT count(*) FROM failed)") == [(1, 0)]

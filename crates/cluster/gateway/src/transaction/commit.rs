@@ -87,6 +87,9 @@ impl Changes {
         for written in written.iter().filter(|it| it.has_records()) {
             written.check_versions().await?;
         }
+        if definitions.is_empty() && !written.iter().any(|it| it.has_records()) {
+            return Ok(());
+        }
         let conditions = written.iter().filter_map(Condition::of);
         let conditions = BTreeMap::from_iter(conditions.map(|it| (it.stream.id, it)));
         let groups = Box::pin(in_groups(definitions, written)).await?;
@@ -194,7 +197,12 @@ impl Commit<'_> {
                         condition,
                         written,
                     };
-                    parts.extend((!part.batches.is_empty()).then_some((definitions.len(), part)));
+                    let empties = part
+                        .condition
+                        .as_ref()
+                        .is_some_and(|it| it.emptied.is_some());
+                    let is_needed = empties || !part.batches.is_empty();
+                    parts.extend(is_needed.then_some((definitions.len(), part)));
                 }
             }
         }

@@ -156,7 +156,7 @@ struct Dependents {
 impl Condition {
     /// `None` if the records depend on no stored row.
     pub fn of(written: &Written) -> Option<Self> {
-        let table = (written.stream.table.as_ref()).filter(|_| written.has_records())?;
+        let table = (written.stream.table.as_ref()).filter(|_| written.must_be_staged())?;
         let since = written.bases.iter().map(|it| it.since).min();
         let emptied = written.extent.emptied;
         Some(Self {

@@ -114,7 +114,7 @@ async fn in_order(
         bypass_emptied(&mut written).await?;
         precedence(&definitions, &written)
     } else {
-        written.retain(Written::has_records);
+        written.retain(Written::must_be_staged);
         Precedence::default()
     };
     let saves = (written.into_iter()).map(|it| (it.extent.place, Step::Save(Box::new(it))));

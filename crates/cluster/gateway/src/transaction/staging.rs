@@ -34,7 +34,7 @@ use crate::{Client, halted};
 pub(super) struct Part {
     pub written: Box<Written>,
     pub condition: Option<Condition>,
-    /// None is empty, and there is at least one.
+    /// None is empty. There are none only if it has emptied a table that had no rows.
     pub batches: Vec<RecordBatch>,
     pub in_line: Option<InLine>,
 }

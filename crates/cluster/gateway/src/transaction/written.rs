@@ -109,10 +109,15 @@ impl Written {
         self.extent.records > 0 && !self.extent.is_dropped
     }
 
+    /// Whether it has records, or has emptied a table that had no rows. That too must still hold at the commit.
+    pub fn must_be_staged(&self) -> bool {
+        self.has_records() || (self.extent.emptied.is_some() && !self.extent.is_dropped)
+    }
+
     /// Whether a commit has anything to save for it. A table that is read and then dropped may for a
     /// while hold the only copy of another's rows.
     pub fn must_be_saved(&self) -> bool {
-        self.has_records() || self.extent.is_read
+        self.must_be_staged() || self.extent.is_read
     }
 
     /// Notes where a statement's rows came from. Between two definitions, only a relation's first read matters.
