@@ -181,17 +181,49 @@ def from_pandas(frame: Any) -> Any:
     # An index is data only if it has a name.
     named = [name for name in frame.index.names if name is not None and name not in frame.columns]
     frame = frame.reset_index(named) if named else frame.copy(deep=False)
+    nested = []
     for name, column in list(frame.items()):
         values = getattr(column.dtype, "categories", column)
         if values.dtype.name.startswith("period"):
             raise TypeError(f"column {name} holds periods; convert them with to_timestamp()")
         kinds = set(map(type, values.dropna())) if values.dtype == object else set()
         if any(issubclass(kind, Mapping | list | tuple) or kind.__name__ == "ndarray" for kind in kinds):
-            if not has_one_shape(column):
+            if has_one_shape(column):
+                nested.append(name)
+            else:
                 frame[name] = column.map(lambda it: document(without_pandas(it, is_short=True)), na_action="ignore")
         elif len({(issubclass(kind, datetime.date), issubclass(kind, datetime.datetime)) for kind in kinds}) > 1:
             raise TypeError(f"column {name} mixes dates or times with other values; give them all one type")
-    return pyarrow.Table.from_pandas(frame, preserve_index=False)
+    table = pyarrow.Table.from_pandas(frame, preserve_index=False)
+    for name in nested:
+        at, items = frame.columns.get_loc(name), [without_pandas(it, is_short=False) for it in frame[name]]
+        field = keeping_integers(table.field(at), items)
+        if not field.equals(table.field(at)):
+            table = table.set_column(at, field, pyarrow.array([as_field(field, it) for it in items], field.type))
+    return table
+
+
+def keeping_integers(field: Any, values: list[Any]) -> Any:
+    """The field with JSON in place of each double that has integers among its values, since 1 is not 1.0 in a document."""
+    import pyarrow
+
+    present = [it for it in values if it is not None]
+    if pyarrow.types.is_struct(field.type):
+        return field.with_type(pyarrow.struct([keeping_integers(f, [it[f.name] for it in present]) for f in field.type]))
+    if pyarrow.types.is_list(field.type):
+        return field.with_type(pyarrow.list_(keeping_integers(field.type.value_field, [item for it in present for item in it])))
+    if pyarrow.types.is_floating(field.type) and any(isinstance(it, int) for it in present):
+        return field.with_type(pyarrow.string()).with_metadata({"ARROW:extension:name": "arrow.json"})
+    return field
+
+
+def as_field(field: Any, value: Any) -> Any:
+    """A value for a field that `keeping_integers` gave."""
+    if isinstance(value, dict):
+        return {it.name: as_field(it, value[it.name]) for it in field.type}
+    if isinstance(value, list):
+        return [as_field(field.type.value_field, it) for it in value]
+    return document(value) if field.metadata and value is not None else value
 
 
 def has_one_shape(column: Any) -> bool:

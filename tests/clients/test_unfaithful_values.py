@@ -108,3 +108,16 @@ def test_seconds_in_a_float32_are_read_by_their_value_and_not_their_shortest_dig
     with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("rough")) as producer:
         producer.send(pa.table({"at": pa.array([1_799_999_872.0], pa.float32())}), visible=True)
     assert cluster.sql("SELECT at::text FROM rough") == [("2027-01-15 07:57:52",)]
+
+
+def test_an_integer_beside_a_double_in_a_frame_stays_one_and_a_path_still_leads_to_it(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE mixed (k INT, doc JSONB, n DOUBLE PRECISION) WITH (fields = 'n = doc.n')")
+    documents = [{"l": [1, 0.5], "n": 1}, {"l": [], "n": 2.5}, {"l": None, "n": None}, None]
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("mixed")) as producer:
+        producer.send(pd.DataFrame({"k": range(4), "doc": documents}), visible=True)
+    assert cluster.sql("SELECT doc::text, n FROM mixed ORDER BY k") == [
+        ('{"l": [1, 0.5], "n": 1}', 1),
+        ('{"l": [], "n": 2.5}', 2.5),
+        ('{"l": null, "n": null}', None),
+        (None, None),
+    ]

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use arrow::array::{
-    Array, ArrayData, ArrayRef, AsArray, MapArray, RecordBatch, StringArray, StringBuilder,
-    UInt32Array,
+    Array, ArrayData, ArrayRef, AsArray, Float64Array, MapArray, RecordBatch, StringArray,
+    StringBuilder, UInt32Array,
 };
 use arrow::compute::{cast, is_null, nullif, take};
 use arrow::datatypes::{DataType, Field, FieldRef};
@@ -31,21 +31,25 @@ pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejec
     if columns.is_empty() {
         return Err(target.no_column());
     }
-    let named = columns.into_iter().map(|(at, array)| {
+    let named = columns.into_iter().map(|(at, array, is_json)| {
         let column = &target.stream.columns[at];
         let mismatch = |error| Rejection::mismatch(column, error).at_row(0);
-        Ok((&column.name, flat(array, column).map_err(mismatch)?, true))
+        let array = match is_json && column.ty.is_number() {
+            true => numbers(&array),
+            false => flat(array, column),
+        };
+        Ok((&column.name, array.map_err(mismatch)?, true))
     });
     let named = Result::<Vec<_>, Rejection>::from_iter(named)?;
     RecordBatch::try_from_iter_with_nullable(named).map_err(Rejection::invalid)
 }
 
-/// Adds the arrays of the columns that a field fills, or that are inside it.
+/// Adds the arrays of the columns that a field fills, or that are inside it, and says which are JSON.
 fn pick(
     name: &Name,
     field: &Field,
     mut array: ArrayRef,
-    columns: &mut Vec<(usize, ArrayRef)>,
+    columns: &mut Vec<(usize, ArrayRef, bool)>,
 ) -> Result<(), ArrowError> {
     if let DataType::Dictionary(_, values) = array.data_type() {
         array = cast(&array, values)?;
@@ -54,7 +58,11 @@ fn pick(
     if !name.columns.is_empty() {
         refuse_extensions(field)?;
     }
-    columns.extend(name.columns.iter().map(|at| (*at, array.clone())));
+    columns.extend(
+        name.columns
+            .iter()
+            .map(|at| (*at, array.clone(), is_json(field))),
+    );
     if name.inner.all().is_empty() {
         return Ok(());
     } else if let Some(object) = array.as_struct_opt() {
@@ -166,6 +174,20 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
         }
         _ => Ok(array),
     }
+}
+
+/// The Python client sends a field as JSON if it has both integers and doubles, so that a document keeps each.
+/// Large integers would be rounded, so they are refused.
+fn numbers(json: &ArrayRef) -> Result<ArrayRef, String> {
+    let texts = cast(json, &DataType::Utf8).map_err(|error| error.to_string())?;
+    let number = |text: &str| {
+        let double = text.trim_matches('"').parse::<f64>().ok();
+        let is_exact =
+            |double: &f64| (text.parse::<i128>()).map_or(true, |it| *double as i128 == it);
+        (double.filter(is_exact)).ok_or("JSON that is not a number which a double holds")
+    };
+    let numbers = (texts.as_string::<i32>().iter()).map(|it| it.map(number).transpose());
+    Ok(Arc::new(numbers.collect::<Result<Float64Array, _>>()?))
 }
 
 fn hex(uuid: &[u8]) -> Option<String> {
