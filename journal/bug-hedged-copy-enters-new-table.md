@@ -12,7 +12,9 @@ That alone leaves a channel that is *opened* during the pause, since the Rust pr
 
 An id in each batch would be exact, but would protect no program that exists. Having the producer wait for the head of the answer could hang behind a proxy.
 
-**What is left.** A request, or a channel's opening, that is delayed on its way to the gateway's machine cannot be told from a new one. Nor can one that is delayed for under a second, or records for a stream that was created after the pause began or the channel was opened, and rotated before this gateway had read any.
+The first form of this fix made things worse, as a second tester (a model) showed. It closed the channel with bytes unread, so the kernel reset the connection, and the producer lost the answers for batches that were saved. It sent them again, into the new stream: 55 to 132 records counted twice in twelve rotations, where none had before. A gateway now reads and discards until the producer closes.
+
+**What is left.** With several gateways, a batch that is hedged just as its stream is rotated can be saved in the old stream by one and in the new by another, as on 7deaab8c. A request, or a channel's opening, that is delayed on its way to the gateway's machine cannot be told from a new one. Nor can one that is delayed for under a second, or records for a stream that was created after the pause began or the channel was opened, and rotated before this gateway had read any.
 
 **The test.** [`test_hedged_copies.py`](../tests/ingest/test_hedged_copies.py), which fails on 7deaab8c.
 

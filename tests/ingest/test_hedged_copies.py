@@ -34,6 +34,9 @@ def test_a_numbered_channel_ends_once_a_name_has_passed_on(cluster: Cluster) -> 
         cluster.sql(ROTATE.format("carried"))
         channel.send(labelled("carried", 0, BODY))
         assert channel.statuses(3) == [200, 503]
+        # A sender that has yet to notice is not reset, which could cost it those answers.
+        for _ in range(100):
+            channel.send(labelled("carried", 1, BODY * 10_000))
     assert cluster.sql("SELECT count(*) FROM carried") == [(0,)]
 
     def is_saved_by_a_new_channel() -> bool:

@@ -153,7 +153,7 @@ impl Ingest {
                     // Each holds a place in `batches`, which bounds them.
                     let (arrivals, arrived) = mpsc::unbounded_channel();
                     let reading = async {
-                        (self.read_batches(head, portions, batches, arrivals, &held)).await;
+                        (self.read_batches(head, &mut portions, batches, arrivals, &held)).await;
                         std::future::pending().await
                     };
                     tokio::select! {
@@ -168,6 +168,10 @@ impl Ingest {
                     () = reading => {}
                     () = self.answer_batches(interval, unanswered, answers, notices) => {}
                 }
+                // Closing with bytes unread would reset the connection. That could destroy the last answers, and
+                // batches that are saved would be sent again, to the relation that now has their name.
+                let discarding = async { while portions.some(usize::MAX).await.is_ok() {} };
+                let _ = timeout(UNREAD_LIMIT, discarding).await;
             });
             let lines = futures::stream::poll_fn(move |context| {
                 (lines.poll_recv(context)).map(|line| line.map(Ok::<Bytes, Infallible>))
@@ -212,7 +216,7 @@ impl Ingest {
     async fn read_batches(
         &self,
         mut head: Head,
-        mut portions: Portions,
+        portions: &mut Portions,
         batches: mpsc::Sender<Result<Taken, Rejection>>,
         arrivals: mpsc::UnboundedSender<Arrival>,
         held: &mpsc::Sender<String>,
@@ -223,7 +227,7 @@ impl Ingest {
                 return;
             };
             let batch = self
-                .read_batch(&mut head, &mut portions, &mut carried, held)
+                .read_batch(&mut head, portions, &mut carried, held)
                 .await;
             if arrivals.send((batch, place)).is_err() {
                 return;
