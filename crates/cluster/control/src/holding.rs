@@ -310,7 +310,8 @@ impl ControlState {
     pub(crate) fn advance_origin(&mut self, cut: &Cut) {
         // If the store turns out to be lost, the log is the only other copy.
         let may_be_only_copy = self.rules.holds_in_doubt && self.checkpoints.is_store_unchecked;
-        if may_be_only_copy || self.do_sinks_hold_input() || self.has_suspended_table() {
+        let awaits_table = self.decides_as_in_27() && self.has_suspended_table();
+        if may_be_only_copy || self.do_sinks_hold_input() || awaits_table {
             return;
         }
         let (before, holders) = (self.retention.clone(), self.holders());

@@ -50,6 +50,7 @@ mod past_leaders;
 mod pieces;
 mod pins;
 mod premises;
+mod readings;
 mod replacing;
 mod replicas;
 mod retention;

@@ -104,6 +104,7 @@ impl ControlState {
             let replaced = BTreeSet::from_iter(replacement.views.iter().map(|(old, _)| *old));
             // An old view still reads the inner views that its successor does without.
             let outer = (replacement.views.iter()).filter_map(|(_, new)| before.view(&new.name));
+            let outer = outer.filter(|_| self.decides_as_in_27());
             let mut parts = replaced.clone();
             parts.extend(outer.flat_map(|it| before.inner_views(it)).map(|it| it.id));
             let old = parts.into_iter().flat_map(|it| self.providers(it));

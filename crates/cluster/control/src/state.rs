@@ -138,6 +138,9 @@ pub struct ControlState {
     /// The numbers by which entries are applied.
     #[serde(default)]
     pub rules: crate::Rules,
+    /// Whose reading of the entries of format 26 this is.
+    #[serde(skip)]
+    pub(crate) reading: crate::readings::Reading,
     /// The restores that have added input partitions, oldest first.
     #[serde(default)]
     pub widenings: Vec<crate::Widening>,
@@ -231,9 +234,8 @@ impl ControlState {
             .get(self.cuts.partition_point(|cut| cut.version <= version))
     }
 
-    /// Applies the log's next entry, whose encoding is `bytes`. For a command, returns its id and
-    /// its answer.
-    pub fn apply(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
+    /// [Applies](Self::apply) an entry under this state's own reading.
+    pub(crate) fn apply_as_read(&mut self, entry: Entry, bytes: &[u8]) -> Option<(u64, Answer)> {
         let entry = self.unfinished.assemble(entry, self.mark.offset);
         let offset = self.mark.offset;
         self.mark = self.mark.after(bytes);
