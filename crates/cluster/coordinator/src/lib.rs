@@ -39,6 +39,7 @@ mod jumps;
 mod lag;
 mod laggards;
 mod large_writes;
+mod lifting;
 mod links;
 mod liveness;
 mod lost_rows;
@@ -173,7 +174,7 @@ pub async fn run(
     let (control, follower) = Control::new(log, endpoint.clone());
     let log = control.log();
     let contradicted = until_contradicted(control.clone(), policy.input_partitions);
-    let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
+    let lifting = lifting::lift(control.clone(), store.clone(), policy.lift_halt);
     let writers = Writers::default();
     let janitor = Janitor::new(
         Blobs::new(store, endpoint.clone()),
@@ -212,7 +213,7 @@ pub async fn run(
         result = follower.run() => result,
         error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
-        never = lifter.lift_halt(mistaken_halt) => match never {},
+        refused = lifting => refused.map(|never| match never {}),
     }
 }
 
