@@ -20,6 +20,7 @@ mod stopped;
 mod tuning;
 mod up;
 mod upgrade;
+mod variables;
 
 use std::io::IsTerminal;
 use std::process::ExitCode;
@@ -68,7 +69,7 @@ enum Command {
 
 fn main() -> ExitCode {
     skewproof_log::keep_openssl_at_exit();
-    let command = Command::parse();
+    let command = variables::parse();
     let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "warn,skewproof=info".into());
     tracing_subscriber::fmt()
         .with_env_filter(filter)

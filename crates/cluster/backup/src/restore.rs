@@ -62,6 +62,8 @@ pub async fn restore(
     )?;
     if wanted > partitions {
         crate::handover::widen(&mut state, wanted, &log, &store).await?;
+    } else {
+        check_none_moved(&state, &*log).await?;
     }
     // Without a marker, nodes would wait for ever for what the original had lost.
     store.mark(state.head()).await?;
@@ -71,6 +73,18 @@ pub async fn restore(
         .await?;
     Start::find(&*log).await?;
     turn.into_iter().for_each(Turn::end);
+    Ok(())
+}
+
+/// Fails if an earlier attempt has begun to hand producers over to more partitions.
+async fn check_none_moved(state: &ControlState, log: &dyn Log) -> Result<()> {
+    for index in 0..state.input_partitions().unwrap_or(0) {
+        ensure!(
+            log.bounds(Partition::input(index)).await?.end == state.newest_position(index).offset,
+            "this restore was begun with --input-partitions {}. Give that again, or restore into an empty log",
+            log.partitions(Topic::Input)
+        );
+    }
     Ok(())
 }
 
