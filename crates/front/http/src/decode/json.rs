@@ -9,10 +9,10 @@ use serde::de::{self, DeserializeSeed, Deserializer, MapAccess, SeqAccess, Visit
 use serde_json::value::RawValue;
 use skewproof_query::{TopicEncoding, Type};
 
-use super::Target;
 use super::format::{Unknown, not_utf8};
 use super::names::{Name, Names};
 use super::table::BatchBuilder;
+use super::{Target, documents};
 use crate::Rejection;
 
 /// An object on each line or, if `spans_lines`, one after another. Either may also be one array.
@@ -46,7 +46,7 @@ pub fn decode(target: Target, body: &[u8], spans_lines: bool) -> Result<Vec<Arra
         lines.try_for_each(|line| reader.record(line))
     };
     read.map_err(|error| error.at_row_if_invalid(reader.table.rows()))?;
-    reader.table.finish()
+    reader.finish()
 }
 
 /// Each of `objects` is one record, and may span lines.
@@ -55,7 +55,7 @@ pub fn decode_objects(target: Target, objects: &[&[u8]]) -> Result<Vec<ArrayRef>
     for object in objects {
         reader.record(str::from_utf8(object).map_err(|_| Rejection::invalid("expected UTF-8"))?)?;
     }
-    reader.table.finish()
+    reader.finish()
 }
 
 type Json<'a> = serde_json::Deserializer<serde_json::de::StrRead<'a>>;
@@ -67,6 +67,8 @@ struct Reader<'a> {
     rejection: Option<Rejection>,
     /// While [dots in names](Self::follow_dots) are followed, the columns that the record had set before.
     given: Vec<bool>,
+    /// Whether a column has taken a text or a list, where a path leads into an object.
+    has_passed_document: bool,
 }
 
 impl<'a> Reader<'a> {
@@ -76,7 +78,16 @@ impl<'a> Reader<'a> {
             table: BatchBuilder::new(target.stream),
             rejection: None,
             given: Vec::new(),
+            has_passed_document: false,
         }
+    }
+
+    fn finish(self) -> Result<Vec<ArrayRef>, Rejection> {
+        let arrays = self.table.finish()?;
+        if self.has_passed_document {
+            documents::check(self.target.stream, self.target.names, &arrays)?;
+        }
+        Ok(arrays)
     }
 
     fn record(&mut self, text: &str) -> Result<(), Rejection> {
@@ -151,7 +162,10 @@ impl<'a> Reader<'a> {
                 json.deserialize_map(Object(reader, Some(&name.inner)))
             }),
             Some(b'n') => Ok(()),
-            _ if !name.columns.is_empty() => Ok(()),
+            _ if !name.columns.is_empty() => {
+                self.has_passed_document |= json.contains(['{', '\\']);
+                Ok(())
+            }
             _ if self.is_unrelated(name, json) => self.target.pass_over(&name.text),
             _ => Err(
                 Rejection::invalid(format!("expected an object, found {json:.80}"))
