@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use skewproof_files::{Kind, Loader};
+use skewproof_files::{EmptyRows, Kind, Loader};
 use skewproof_load::Endpoints;
 use skewproof_producer::Gateways;
 
@@ -60,8 +60,6 @@ pub async fn run(args: Args) -> Result<()> {
             url.display()
         );
     }
-    let mut options = format!("&unknown={}", args.unknown);
-    options.extend(args.empty_rows.map(|it| format!("&empty_rows={it}")));
     let loader = Loader {
         gateways,
         stream: args.stream,
@@ -71,7 +69,11 @@ pub async fn run(args: Args) -> Result<()> {
             .map(u8::try_from)
             .transpose()
             .context("--delimiter must be ASCII")?,
-        options,
+        empty_rows: args.empty_rows.map(|it| match &*it {
+            "keep" => EmptyRows::Keep,
+            _ => EmptyRows::Skip,
+        }),
+        ignores_unknown: args.unknown == "ignore",
     };
     for file in &args.files {
         let (name, loaded) = (file.display(), loader.load(file).await);

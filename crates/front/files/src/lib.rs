@@ -1,7 +1,11 @@
 //! Loads files of any size into a stream, each exactly once.
 //!
 //! A file's producer is named by the hash of its bytes, and a record's number is its place in the file.
-//! So loading it again, from any machine and under any name, adds only what is missing.
+//! So loading it again, from any machine and under any name, adds only what is missing. Empty rows are
+//! numbered apart, so that no option moves another record's place.
+//!
+//! A table's rows can be changed or deleted, so having had a record does not mean having it. A table
+//! therefore gets the whole file each time, from a new producer. Its key keeps a row from being there twice.
 //!
 //! A file that has been corrected is another file. So a gateway first checks all of it, and nothing is
 //! saved unless every record is good.
@@ -18,8 +22,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use bytes::Bytes;
 use futures::{Stream, StreamExt, TryStreamExt};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-pub use pieces::Kind;
 use pieces::Source;
+pub use pieces::{EmptyRows, Kind};
 use serde::Deserialize;
 use sha2::{Digest, Sha256};
 use skewproof_producer::{Answer, Batch, Error, Gateways};
@@ -40,8 +44,10 @@ pub struct Loader {
     pub kind: Option<Kind>,
     /// What is between the fields of CSV, if not the usual.
     pub delimiter: Option<u8>,
-    /// More parameters for every request, such as `&unknown=ignore`.
-    pub options: String,
+    /// What a row of CSV that has only separators is. Without this, it is refused.
+    pub empty_rows: Option<EmptyRows>,
+    /// Whether a field that matches no column is ignored.
+    pub ignores_unknown: bool,
 }
 
 /// What came of some records.
@@ -52,10 +58,27 @@ pub struct Loaded {
     /// How many of them had been saved before.
     #[serde(default)]
     pub duplicates: u64,
+    /// Whether each would replace the row with its key. Only a dry run says so.
+    #[serde(default)]
+    upserts: bool,
 }
 
-/// A piece that a gateway has found good.
+impl Loaded {
+    fn add(&mut self, more: &Self) {
+        self.records += more.records;
+        self.duplicates += more.duplicates;
+        self.upserts |= more.upserts;
+    }
+}
+
+/// A file that a gateway has found good.
+#[derive(Default)]
 struct Checked {
+    pieces: Vec<Piece>,
+    total: Loaded,
+}
+
+struct Piece {
     checksum: u32,
     sequence: u64,
 }
@@ -72,28 +95,49 @@ impl Loader {
             path: path.into(),
             kind: self.kind.map_or_else(|| Kind::of(path), Ok)?,
             delimiter: self.delimiter,
+            empty_rows: self.empty_rows,
             piece_bytes: PIECE_BYTES,
         };
         let file = File::open(path)?;
         let producer = tokio::task::spawn_blocking(|| producer_of(file));
-        let checked = loop {
-            match self.check(&source).await.context("nothing was saved")? {
-                Some(checked) => break checked,
-                None => source.piece_bytes /= 8,
-            }
-        };
-        let (producer, now) = (producer.await??, std::fs::metadata(path)?);
+        let mut checked = self.check(&mut source).await?;
+        let Loaded {
+            records, upserts, ..
+        } = checked.total;
+        if source.empty_rows == Some(EmptyRows::Keep) && source.delimiter().is_some() && !upserts {
+            source.empty_rows = Some(EmptyRows::Skip);
+            checked = self.check(&mut source).await?;
+        }
+        let (mut producer, now) = (producer.await??, std::fs::metadata(path)?);
         let is_same = (before.len(), before.modified()?) == (now.len(), now.modified()?);
         ensure!(
             is_same,
             "nothing was saved: the file is still being written"
         );
-        (self.save(&source, &producer, &checked).await)
-            .context("only some of it may be saved, so load the same bytes again")
+        if upserts {
+            producer = format!("file-{:032x}", rand::random::<u128>());
+        }
+        let saving = async {
+            let mut total = self.save(&source, &producer, &checked).await?;
+            let empty_rows = records.saturating_sub(checked.total.records);
+            total.add(&self.save_empty_rows(&producer, empty_rows).await?);
+            anyhow::Ok(total)
+        };
+        (saving.await).context("only some of it may be saved, so load the same bytes again")
+    }
+
+    /// Makes the pieces smaller until a gateway takes them.
+    async fn check(&self, source: &mut Source) -> Result<Checked> {
+        loop {
+            match (self.check_pieces(source).await).context("nothing was saved")? {
+                Some(checked) => return Ok(checked),
+                None => source.piece_bytes /= 8,
+            }
+        }
     }
 
     /// `None` if the pieces must be smaller.
-    async fn check(&self, source: &Source) -> Result<Option<Vec<Checked>>> {
+    async fn check_pieces(&self, source: &Source) -> Result<Option<Checked>> {
         let post = |body: Bytes| async move {
             let checksum = crc32fast::hash(&body);
             Ok((
@@ -103,11 +147,12 @@ impl Loader {
         };
         let answers = pieces(source, "checking")?.map_ok(post);
         let mut answers = std::pin::pin!(answers.try_buffered(CHECKS_AT_ONCE));
-        let (mut checked, mut sequence) = (Vec::new(), 0);
+        let mut checked = Checked::default();
         while let Some((checksum, answer)) = answers.try_next().await? {
-            checked.push(Checked { checksum, sequence });
+            let sequence = checked.total.records;
+            checked.pieces.push(Piece { checksum, sequence });
             match answer {
-                Ok(loaded) => sequence += loaded.records,
+                Ok(loaded) => checked.total.add(&loaded),
                 Err(Error::Rejected { status: 413, .. })
                     if source.piece_bytes > LEAST_PIECE_BYTES =>
                 {
@@ -119,31 +164,45 @@ impl Loader {
         Ok(Some(checked))
     }
 
-    async fn save(&self, source: &Source, producer: &str, checked: &[Checked]) -> Result<Loaded> {
+    async fn save(&self, source: &Source, producer: &str, checked: &Checked) -> Result<Loaded> {
         let (mut pieces, mut total) =
             (std::pin::pin!(pieces(source, "saving")?), Loaded::default());
-        for (it, later) in checked.iter().zip((0..checked.len()).rev()) {
+        // A request without records waits for nothing.
+        let last = (checked.pieces.iter()).rposition(|it| it.sequence < checked.total.records);
+        for (at, it) in checked.pieces.iter().enumerate() {
             let body = pieces.next().await.transpose()?;
             let body = body.filter(|body| crc32fast::hash(body) == it.checksum);
-            let wait = if later == 0 {
-                "&wait=visible"
-            } else {
-                "&wait=counted"
-            };
             let saved = self.post(
                 source,
                 (producer, it.sequence),
                 body.context("the file has changed")?,
-                wait,
+                wait(Some(at) == last),
             );
-            let saved = saved.await.map_err(|error| explain(error, it.sequence))?;
-            total.records += saved.records;
-            total.duplicates += saved.duplicates;
+            total.add(&saved.await.map_err(|error| explain(error, it.sequence))?);
         }
         Ok(total)
     }
 
-    /// Sends one piece until some gateway has answered it for good.
+    async fn save_empty_rows(&self, producer: &str, count: u64) -> Result<Loaded> {
+        let (producer, mut total) = (format!("{producer}-empty"), Loaded::default());
+        let mut at_once = (PIECE_BYTES / 8) as u64;
+        while total.records < count {
+            let rows = at_once.min(count - total.records);
+            let batch = Batch {
+                stream: &self.stream,
+                producer: &producer,
+                sequence: total.records,
+                media_type: Kind::Ndjson.media_type(),
+                body: "{}\n".repeat(rows as usize).into(),
+            };
+            match self.send(&batch, wait(total.records + rows == count)).await {
+                Err(Error::Rejected { status: 413, .. }) if rows > 1 => at_once = rows.div_ceil(8),
+                saved => total.add(&saved?),
+            }
+        }
+        Ok(total)
+    }
+
     async fn post(
         &self,
         source: &Source,
@@ -151,7 +210,12 @@ impl Loader {
         body: Bytes,
         options: &str,
     ) -> Result<Loaded, Error> {
-        let mut options = self.options.clone() + options;
+        let mut options = options.to_owned();
+        options.extend(self.ignores_unknown.then_some("&unknown=ignore"));
+        options.extend(source.empty_rows.map(|it| match it {
+            EmptyRows::Skip => "&empty_rows=skip",
+            EmptyRows::Keep => "&empty_rows=keep",
+        }));
         options.extend(source.delimiter().map(|it| format!("&delimiter=%{it:02X}")));
         let batch = Batch {
             stream: &self.stream,
@@ -160,9 +224,14 @@ impl Loader {
             media_type: source.kind.media_type(),
             body,
         };
+        self.send(&batch, &options).await
+    }
+
+    /// Sends `batch` until some gateway has answered it for good.
+    async fn send(&self, batch: &Batch<'_>, options: &str) -> Result<Loaded, Error> {
         let mut pause = Duration::from_millis(50);
         loop {
-            match self.gateways.attempt(&batch, &options).await? {
+            match self.gateways.attempt(batch, options).await? {
                 (Answer::Saved, said) => {
                     return serde_json::from_slice(&said)
                         .map_err(|_| Error::Invalid("the answer is not a gateway's".into()));
@@ -175,6 +244,13 @@ impl Loader {
                 }
             }
         }
+    }
+}
+
+fn wait(is_last: bool) -> &'static str {
+    match is_last {
+        true => "&wait=visible",
+        false => "&wait=counted",
     }
 }
 

@@ -4,10 +4,11 @@ use std::fs::File;
 use std::io::{BufRead, BufReader, Read};
 use std::path::{Path, PathBuf};
 use std::str::FromStr;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use arrow::array::{RecordBatch, RecordBatchReader};
-use arrow::datatypes::DataType;
+use arrow::datatypes::{DataType, Field, Schema};
 use arrow::ipc::reader::FileReader;
 use arrow::ipc::writer::StreamWriter;
 use indicatif::ProgressBar;
@@ -72,11 +73,21 @@ impl Kind {
     }
 }
 
+/// What a row of CSV that has only separators is.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum EmptyRows {
+    /// A blank line.
+    Skip,
+    /// A record of NULLs.
+    Keep,
+}
+
 #[derive(Clone)]
 pub struct Source {
     pub path: PathBuf,
     pub kind: Kind,
     pub delimiter: Option<u8>,
+    pub empty_rows: Option<EmptyRows>,
     /// About how large a piece is.
     pub piece_bytes: usize,
 }
@@ -162,9 +173,12 @@ fn encode(batch: &RecordBatch) -> Result<Vec<u8>> {
                 DataType::Dictionary(_, values) => values,
                 other => other,
             };
-            anyhow::Ok((field.name(), arrow::compute::cast(array, ty)?, true))
+            // Its metadata may say that the values stand for something else.
+            let field = Field::clone(field).with_data_type(ty.clone());
+            anyhow::Ok((field.with_nullable(true), arrow::compute::cast(array, ty)?))
         });
-    let batch = RecordBatch::try_from_iter_with_nullable(Result::<Vec<_>>::from_iter(plain)?)?;
+    let (fields, arrays): (Vec<_>, Vec<_>) = Result::from_iter(plain)?;
+    let batch = RecordBatch::try_new(Arc::new(Schema::new(fields)), arrays)?;
     let mut writer = StreamWriter::try_new(Vec::new(), &batch.schema())?;
     writer.write(&batch)?;
     Ok(writer.into_inner()?)

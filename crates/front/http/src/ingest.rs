@@ -131,6 +131,9 @@ struct Saved {
     /// How many of its records were discarded as repeats, if the request waited.
     #[serde(skip_serializing_if = "Option::is_none")]
     duplicates: Option<u64>,
+    /// In a dry run, whether each record would replace the row with its key.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    upserts: bool,
 }
 
 /// Whether `request` is one for [`Ingest::post`].
@@ -211,6 +214,7 @@ impl Ingest {
             records: count,
             next_sequence: is_numbered.then_some(records.request.numbers().end),
             duplicates: wait.map(|_| 0),
+            upserts: !is_real && stream.table.as_ref().is_some_and(|it| !it.key.is_empty()),
         };
         let affinity = HeaderValue::from(self.client.affinity(&stream, records.request.producer()));
         if count > 0 && is_real {
