@@ -16,6 +16,7 @@
 mod absences;
 mod activation;
 mod announcements;
+mod backlog_ends;
 mod builds;
 mod catching_up;
 mod checkpoints;
@@ -72,6 +73,7 @@ mod stuck_sharing;
 mod survivors;
 mod suspects;
 mod twins;
+mod uncopied;
 mod unsharing;
 mod views;
 mod width;
@@ -208,11 +210,17 @@ pub async fn run(
         snapshots: Snapshots::default(),
         has_input: Rc::default(),
     };
+    let ends = coordinator.decider.backlog_ends.clone();
+    let ends = ends.watch(
+        coordinator.control.clone(),
+        coordinator.endpoint.node().clone(),
+    );
     tokio::select! {
         biased;
         result = follower.run() => result,
         error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
+        never = ends => match never {},
         refused = lifting => refused.map(|never| match never {}),
     }
 }
