@@ -8,5 +8,6 @@
 
 **The test.** `test_a_stream_after_a_lifted_halt_inherits_nothing_from_a_lost_one` in [`test_identity.py`](../tests/recovery/test_identity.py).
 
-**What remains.** A lost `ADD COLUMN` leaves its slot to the next one. And if the lost entries span a few checkpoints, the log names only checkpoints that have been deleted, so a view of trimmed input never comes back.
-The store's newer checkpoints cannot be found without the entries that list them. Only a backup helps then.
+**What remains.** A lost `ADD COLUMN` leaves its slot to the next one, which then shows the lost column's values. [A test](../tests/known_issues/test_known_issues_lifted_halt.py) shows it, and no fix has been tried.
+Slots cannot be skipped blindly as ids are, since a stream has few. A lift would have to read the input after the newest cut, and note the slots that it finds as dropped columns.
+And a log that is set back twice to the same copy skips the same ids twice.

@@ -33,7 +33,9 @@ def test_a_table_without_a_key_counts_a_file_once(cluster: Cluster, tmp_path: Pa
 
 
 @pytest.mark.parametrize("options", [("skip", "keep", "keep"), ("keep", "skip")], ids="_".join)
-def test_no_record_counts_twice_whatever_becomes_of_empty_rows(cluster: Cluster, tmp_path: Path, options: tuple[str, ...]) -> None:
+def test_no_record_counts_twice_whatever_becomes_of_empty_rows(
+    cluster: Cluster, tmp_path: Path, options: tuple[str, ...]
+) -> None:
     cluster.sql(f"CREATE STREAM {(name := '_'.join(options))} (id INT, v INT)")
     (tmp_path / "a.csv").write_text("id,v,other\n" + "".join(f"{id},1,x\n" + ",,\n" * (id < 5) for id in range(100)))
     for option in options:

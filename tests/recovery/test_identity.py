@@ -17,12 +17,14 @@ from support.identity import (
     VIEW,
     assert_holds,
     await_checkpoints,
+    await_newer_notes,
     back_up,
     checkpointed,
     define,
     empty,
     feed,
     followers,
+    note_of,
     restore,
     said,
     small,
@@ -43,17 +45,6 @@ def readiness(cluster, gateway=0):
 
 def await_halt(cluster, gateway=0):
     return eventually(lambda: "halted" in (reason := readiness(cluster, gateway)) and reason)
-
-
-def note_of(cluster, name):
-    return cluster.directory / name / "witness"
-
-
-def await_newer_notes(cluster, name):
-    """The second change of a note was begun after this call, so it covers all that came before."""
-    for _ in range(2):
-        before = eventually(lambda: note_of(cluster, name).exists() and note_of(cluster, name).read_bytes())
-        eventually(lambda: note_of(cluster, name).read_bytes() != before)
 
 
 @pytest.fixture(scope="module")

@@ -1,14 +1,12 @@
 """Lifting a halt loses no more than the lost entries, unless that is accepted. See journal/bug-lift-loses-a-view.md."""
 
-import contextlib
-import re
 import shutil
 import subprocess
 from pathlib import Path
 
 from support.checkpoints import ACCEPTED_LOSS, QUICK, Counts
-from support.harness import Cluster, eventually
-from support.identity import empty, followers, small, stopped
+from support.harness import eventually
+from support.identity import empty, followers, halt_number, small, stopped
 
 CONTROL = "log/control-0"
 
@@ -16,15 +14,6 @@ CONTROL = "log/control-0"
 def replace(folder: Path, copy: Path) -> None:
     shutil.rmtree(folder)
     shutil.copytree(copy, folder)
-
-
-def halt_number(cluster: Cluster) -> str:
-    def attempt() -> list[str]:
-        with contextlib.suppress(OSError):
-            return re.findall(r"halt number (\d+)", cluster.request("GET", "/readyz")[1].decode())
-        return []
-
-    return str(eventually(attempt)[0])
 
 
 def test_a_lift_that_would_lose_views_is_refused_and_leaves_all_for_the_lost_entries(tmp_path: Path) -> None:

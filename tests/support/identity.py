@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import shutil
 from pathlib import Path
 
@@ -78,3 +79,23 @@ def await_checkpoints(cluster, count):
         before = checkpointed(cluster)
         cluster.produce("s", os.urandom(8).hex(), 0, "k\n0\n", CSV)
         eventually(lambda: checkpointed(cluster) > before)
+
+
+def note_of(cluster: Cluster, name: str) -> Path:
+    return Path(cluster.directory, name, "witness")
+
+
+def await_newer_notes(cluster: Cluster, name: str) -> None:
+    """The second change of a note was begun after this call, so it covers all that came before."""
+    for _ in range(2):
+        before = eventually(lambda: note_of(cluster, name).exists() and note_of(cluster, name).read_bytes())
+        eventually(lambda: note_of(cluster, name).read_bytes() != before)
+
+
+def halt_number(cluster: Cluster) -> str:
+    def attempt() -> list[str]:
+        with contextlib.suppress(OSError):
+            return re.findall(r"halt number (\d+)", cluster.request("GET", "/readyz")[1].decode())
+        return []
+
+    return str(eventually(attempt)[0])

@@ -21,3 +21,11 @@ def fill(cluster: Cluster) -> None:
     cluster.sql("CREATE TABLE t (k INT PRIMARY KEY)")
     cluster.sql(f"INSERT INTO t SELECT generate_series(1, {ROWS})")
     pass_checkpoints(cluster, 2)
+
+
+def go_on(cluster: Cluster) -> None:
+    """For 0.2.0, in what fed8c1fc has stored after `fill`. It finds `refused`, and no `t`."""
+    cluster.sql("DROP MATERIALIZED VIEW refused FORCE")
+    cluster.sql("CREATE TABLE later (k INT PRIMARY KEY)")
+    cluster.sql(f"INSERT INTO later SELECT generate_series(1, {ROWS})")
+    pass_checkpoints(cluster, 2)

@@ -10,3 +10,9 @@ def test_the_definitions_after_a_replacement_survive_the_upgrade(tmp_path: Path)
     with unpacked("26-replacement", tmp_path) as stored, stored.cluster as cluster:
         assert cluster.sql("SELECT view FROM skewproof.views ORDER BY 1") == [("t",), ("v",)]
         cluster.await_rows("SELECT count(*) FROM t", [(ROWS,)])
+
+
+def test_so_do_those_of_a_release_that_had_read_it_otherwise(tmp_path: Path) -> None:
+    with unpacked("27-taken-over", tmp_path) as stored, stored.cluster as cluster:
+        assert cluster.sql("SELECT view FROM skewproof.views ORDER BY 1") == [("later",), ("v",)]
+        cluster.await_rows("SELECT count(*) FROM later", [(ROWS,)])

@@ -12,6 +12,7 @@
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 | plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
 | replacement | embedded | a folder | It has only the definitions of `stored_replacement.py`. |
+| taken-over | embedded | a folder | Only by name, for format 27. It goes on with `26-replacement`. |
 | sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
 
@@ -24,7 +25,7 @@ from unittest import mock
 
 from support import stored_doubles, stored_frozen, stored_plans, stored_replacement, stored_sinks, stored_topics, stored_work
 from support.checkpoints import S3
-from support.fixtures import FIXTURES, FLAGS, Facts, pack
+from support.fixtures import FIXTURES, FLAGS, Facts, pack, unpacked
 from support.harness import Cluster, Kafka, eventually
 from support.receivers import serving
 
@@ -81,6 +82,10 @@ def write(kind: str, directory: Path) -> Facts:
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill_wide(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
+    if kind == "taken-over":
+        with unpacked("26-replacement", directory) as stored, stored.cluster as cluster:
+            stored_replacement.go_on(cluster)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
     if kind in ("plans", "replacement"):
         with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
             (stored_plans.fill if kind == "plans" else stored_replacement.fill)(cluster)
