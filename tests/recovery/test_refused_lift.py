@@ -6,7 +6,7 @@ from pathlib import Path
 
 from support.checkpoints import ACCEPTED_LOSS, QUICK, Counts
 from support.harness import eventually
-from support.identity import empty, followers, halt_number, small, stopped
+from support.identity import await_newer_notes, empty, followers, halt_number, small, stopped
 
 CONTROL = "log/control-0"
 
@@ -26,6 +26,7 @@ def test_a_lift_that_would_lose_views_is_refused_and_leaves_all_for_the_lost_ent
         counts.await_checkpoints(1)
         early = {it for it in store.rglob("*") if it.is_file()}
         eventually(lambda: counts.await_checkpoints(10) or sum(it.exists() for it in early) < len(early) / 2)
+        await_newer_notes(cluster, "router-0")
         with stopped(cluster, *(node["id"] for node in cluster.nodes())):
             shutil.copytree(cluster.directory / CONTROL, tmp_path / "whole")
             replace(cluster.directory / CONTROL, tmp_path / "short")
