@@ -51,6 +51,7 @@ mod past_leaders;
 mod pieces;
 mod pins;
 mod premises;
+mod readings;
 mod replacing;
 mod replicas;
 mod retention;

@@ -40,6 +40,7 @@ mod jumps;
 mod lag;
 mod laggards;
 mod large_writes;
+mod lifting;
 mod links;
 mod liveness;
 mod lost_rows;
@@ -175,7 +176,7 @@ pub async fn run(
     let (control, follower) = Control::new(log, endpoint.clone());
     let log = control.log();
     let contradicted = until_contradicted(control.clone(), policy.input_partitions);
-    let (lifter, mistaken_halt) = (control.clone(), policy.lift_halt);
+    let lifting = lifting::lift(control.clone(), store.clone(), policy.lift_halt);
     let writers = Writers::default();
     let janitor = Janitor::new(
         Blobs::new(store, endpoint.clone()),
@@ -210,14 +211,17 @@ pub async fn run(
         has_input: Rc::default(),
     };
     let ends = coordinator.decider.backlog_ends.clone();
-    let ends = ends.watch(lifter.clone(), coordinator.endpoint.node().clone());
+    let ends = ends.watch(
+        coordinator.control.clone(),
+        coordinator.endpoint.node().clone(),
+    );
     tokio::select! {
         biased;
         result = follower.run() => result,
         error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
         never = ends => match never {},
-        never = lifter.lift_halt(mistaken_halt) => match never {},
+        refused = lifting => refused.map(|never| match never {}),
     }
 }
 
