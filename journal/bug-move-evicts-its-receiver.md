@@ -5,6 +5,7 @@
 **The cause.** A move attaches the cell from the store. A segment that could not be fetched counted as lost by the *receiving* worker, which was evicted with its own good cells. Nothing marked the checkpoint, so the recovery attached it again.
 
 **The fix.** A segment that a build opens is [on trial](../crates/cluster/transfer/src/shelf/trial.rs) until that build's source has ended. Its loss then fails the source as damage to the checkpoint, which is marked, and the next move exports from the old cell.
+A worker that is leaving with such a cell waits until that has been saved again, even if it fits nowhere else. A second tester's script showed that it otherwise left at once, when the export filled its taker.
 The same holds for the segments that a recovery reads while it puts a cell together. A move onto a full disk, which used to copy nothing, now checks each segment in the store.
 
 **The test.** `test_a_planned_stop_that_meets_damaged_segments_evicts_nobody` in [`test_attached_recovery.py`](../tests/storage/test_attached_recovery.py), and two in `trial.rs`.
