@@ -16,8 +16,11 @@ A shared view whose retry has failed is narrowed, in case rows that nobody selec
 | Part them a few at a time | It ends with the same hundred copies. |
 | A flag in `Rules` that changes what `Suspend` means | The leader must still be able to part a stuck view, or one that is over a quota. A new variant does both, and old logs replay as they did by construction. |
 
+**A first try** parted at most four views that copy an input, however small that was. A tester (a model) showed that one team's large view then kept five others suspended for good, beside a copied stream of 100 records.
+The rule now weighs the copied records, and parts up to 16 views of any size once a retry has failed.
+
 **Result.** In both reproductions all 100 views came back, still shared and exact. Workers peaked at 174 and 191 MiB, under their ceiling of 387.
 
 **Tests.** `unsharing.rs`, and the last two in [`sharing_tests.rs`](../crates/cluster/control/src/sharing_tests.rs). They fail if every suspension parts the views, and with the old order of ids.
 
-**Cost.** A variant and a field in format 28. While such a view is suspended, all its views are, and a new copy joins it there. If more than four copy an input and one is at fault, its owner must drop it or give it a `memory_limit`.
+**Cost.** A variant and a field in format 28. While such a view is suspended, all its views are, and a new copy joins it there. If more than 16 copy a large input and one is at fault, they all stay suspended until enough of them are dropped or given a `memory_limit`.

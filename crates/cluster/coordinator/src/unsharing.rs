@@ -4,13 +4,14 @@
 //! But it takes a build for each, each may copy a whole input, and they are never shared again. A cluster
 //! that is short of memory or time must not answer with more work, so they are parted only where that is cheap.
 
-use skewproof_control::{ControlState, Deployment, LagChange};
+use skewproof_control::{ControlState, Deployment, LagChange, Layout, Subject};
+use skewproof_query::{Input, View};
 
 use crate::stuck_sharing::readers;
 
-/// Views are parted only if at most this many would each keep a whole input.
-const MOST_COPIES: u32 = 4;
-/// More than this many are parted only once their shared view has been tried again in vain.
+/// Views are *small* apart if together they take at most this many times the records of their shared view.
+const MOST_COPIES: f64 = 4.0;
+/// Up to this many views are *few*.
 const FEW_VIEWS: u32 = 16;
 
 /// The change that suspends `view` for its size or its lag.
@@ -21,13 +22,39 @@ pub fn suspension(state: &ControlState, view: &Deployment, why: String) -> LagCh
     }
 }
 
-/// Whether it is cheap to build the views of `shared` by themselves.
+/// Whether it is cheap to build the views of `shared` by themselves. They must be both few and small, or one
+/// of those once waiting has failed.
 pub fn is_cheap(state: &ControlState, shared: &Deployment) -> bool {
-    let (id, instances) = (shared.view.id, state.instances().values());
-    let mut members = instances.filter(|it| it.wanted == id);
-    match members.any(|it| it.template.has_unfiltered_input()) {
-        true => readers(state, id) <= MOST_COPIES,
-        false => readers(state, id) <= FEW_VIEWS || shared.retried_after.is_some(),
+    let views = readers(state, shared.view.id);
+    let counted = state.checkpoints.newest(Subject::Partitions);
+    let share = copied_share(&state.layout, &shared.view, |stream| {
+        (counted.and_then(|it| it.records.get(&stream))).map_or(0.0, |it| *it as f64)
+    });
+    let copies = 1.0 + f64::from(views.saturating_sub(1)) * share;
+    let (are_few, are_small) = (views <= FEW_VIEWS, copies <= MOST_COPIES);
+    match shared.retried_after {
+        Some(_) => are_few || are_small,
+        None => are_few && are_small,
+    }
+}
+
+/// The share of the records of `shared` that no constant filters, so that each of its views would take them all.
+fn copied_share(layout: &Layout, shared: &View, records_of: impl Fn(u64) -> f64) -> f64 {
+    let lifted = shared.lifted_variables();
+    let is_copied = |input: &Input| !shared.aliases[input.alias].binds_any(&lifted);
+    let records = |input: Input| -> f64 {
+        let source = (input.stream.view()).and_then(|id| layout.views.get(&id));
+        let above = source.into_iter().flat_map(|it| layout.all_sources(it));
+        let logged = (source.into_iter().chain(above)).flat_map(Deployment::logged_streams);
+        logged
+            .chain([&input.stream.id])
+            .map(|it| records_of(*it))
+            .sum()
+    };
+    let copied: f64 = shared.inputs().filter(is_copied).map(records).sum();
+    match shared.inputs().map(records).sum::<f64>() {
+        0.0 => f64::from(shared.inputs().any(|it| is_copied(&it))),
+        all => copied / all,
     }
 }
 
@@ -94,12 +121,23 @@ mod tests {
     }
 
     #[test]
-    fn a_failed_retry_parts_many_views_unless_each_would_copy_an_input() {
-        for (query, stay) in [(JOIN, true), (PLAIN, false)] {
-            let (mut state, id) = shared(query, 40);
+    fn a_failed_retry_parts_views_unless_they_are_many_and_copy_much() {
+        for (query, views, stay) in [(JOIN, 40, true), (JOIN, 12, false), (PLAIN, 40, false)] {
+            let (mut state, id) = shared(query, views);
             (Arc::make_mut(&mut state.layout).views)
                 .edit(id, |it| it.retried_after = Some("large".into()));
-            assert_eq!(stay_together(&state, id), stay, "{query}");
+            assert_eq!(stay_together(&state, id), stay, "{views} of {query}");
         }
+    }
+
+    #[test]
+    fn only_the_records_that_no_constant_filters_are_copied() {
+        let (state, id) = shared(JOIN, 12);
+        let whole = state.catalog.stream("whole").expect("it exists").id;
+        let records_of = |stream| if stream == whole { 25.0 } else { 75.0 };
+        assert_eq!(
+            copied_share(&state.layout, &state.layout.views[&id].view, records_of),
+            0.25
+        );
     }
 }
