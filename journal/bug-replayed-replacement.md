@@ -19,7 +19,7 @@ That alone would have broken a log that 0.2.0 has taken over, since its entries 
 
 **The cost.** An entry of format 26 is decoded and applied twice. A log has a few thousand, and only until it is trimmed.
 
-**The tests.** [`test_released_replacement.py`](../tests/upgrades/test_released_replacement.py) opens a cluster that fed8c1fc stored, which fails on 0.2.0, and one that 0.2.0 then went on with.
+**The tests.** [`test_released_replacement.py`](../tests/upgrades/test_released_replacement.py) opens a cluster that fed8c1fc stored, which fails on 0.2.0, and one that 0.2.0 then went on with, which was seen to fail under `has_pins` alone.
 
 **What remains.** What an upgrade to 0.2.0 has already forgotten stays forgotten.
 Nothing compares a replayed state with the later snapshots in its log, so another such change would be as silent.
