@@ -71,10 +71,8 @@ def test_subscriptions_that_begin_together_on_a_large_group_do_not_pass_the_limi
 def test_the_sets_of_many_small_groups_count_against_the_limit(tmp_path: Path) -> None:
     with Cluster(tmp_path, "--no-restart", workers=1) as cluster:
         limit_gateway(cluster, 256)
-        counts = ", ".join(f"count(DISTINCT g + {n})" for n in range(8))
+        counts = " + ".join(f"count(DISTINCT g + {n})" for n in range(16))
         with pytest.raises(psycopg.errors.OutOfMemory):
-            cluster.sql(
-                f"SELECT g, {counts} FROM generate_series(1, 5000000) g GROUP BY g ORDER BY 2, 3, 4, 5, 6, 7, 8, 9 LIMIT 1"
-            )
+            cluster.sql(f"SELECT g, {counts} FROM generate_series(1, 300000) g GROUP BY g ORDER BY 2 LIMIT 1")
         status = Path(f"/proc/{cluster.by_hand[-1].pid}/status").read_text()
-        assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10 < 256 + 128
+        assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10 < 256
