@@ -8,6 +8,8 @@
 
 **Fix.** Definitions are [announced](announced-commits.md). Any statement, and any producer of a relation that they drop or alter, waits for the decision or makes it void.
 
+**What the first version missed.** Another tester (a model) let the decision come just before the 2 s were over. A put that had waited for a swap then entered the table that was set aside, and now gets 503. A `COMMIT` of rows that were written earlier took no marker, so it did not wait at all.
+
 **Test.** `test_a_look_after_an_unknown_outcome_is_final` and `test_a_late_reload_spares_a_producers_put` in `tests/tables/test_commit_outcomes.py`. Both were seen to fail on 7deaab8c.
 
 **Cost.** A definition takes two trips to the log, and statements that come between them wait for the second. If its gateway fails just then, they wait for 2 s.

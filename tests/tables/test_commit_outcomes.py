@@ -2,7 +2,7 @@
 
 import signal
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
@@ -28,6 +28,7 @@ COMMITS = {
     "drop": ("DROP TABLE @t", DROP),
     "drops": ("DROP TABLE @t; DROP STREAM @s", DROP),
     "reload": (f"DROP TABLE @t; {TABLE}; INSERT INTO @t VALUES (1, 'old')", DROP),
+    "swap": (f"ALTER TABLE @t RENAME TO @aside; {TABLE}; INSERT INTO @t VALUES (1, 'old')", b"RENAME TO"),
 }
 # One relation at a time, and both at one version.
 LOOKS = {
@@ -47,10 +48,11 @@ def drain(cluster: Cluster, prefix: str) -> None:
 
 
 @contextmanager
-def given_up(cluster: Cluster, relay: Relay, prefix: str, kind: str) -> Iterator[None]:
+def given_up(cluster: Cluster, relay: Relay, prefix: str, kind: str, is_set_up: bool = False) -> Iterator[None]:
     """A commit has got 08007, and the entry that decides it reaches the log only afterwards."""
     statement, decision = COMMITS[kind]
-    cluster.sql(SET_UP.replace("@", prefix))
+    if not is_set_up:
+        cluster.sql(SET_UP.replace("@", prefix))
     catch_up(cluster)
     with cluster.connect(1) as session, ThreadPoolExecutor(1) as pool, relay.holding(decision):
         committing = pool.submit(session.execute, statement.replace("@", prefix))
@@ -70,10 +72,29 @@ def test_a_look_after_an_unknown_outcome_is_final(cluster: Cluster, relay: Relay
     assert look(cluster, prefix, how) == seen
 
 
+def test_a_late_reload_spares_a_commit_whose_rows_were_written_before(cluster: Cluster, relay: Relay) -> None:
+    cluster.sql(SET_UP.replace("@", "open_"))
+    with cluster.connect() as session:
+        session.execute("BEGIN; INSERT INTO open_t VALUES (1, 'new')")
+        with given_up(cluster, relay, "open_", "reload", is_set_up=True):
+            session.execute("COMMIT")
+    assert cluster.sql("SELECT v FROM open_t") == [("new",)]
+
+
 def test_a_late_reload_spares_a_producers_put(cluster: Cluster, relay: Relay) -> None:
     with given_up(cluster, relay, "spared_", "reload"):
         cluster.produce("spared_t", "p", 0, ndjson([{"k": 1, "v": "new"}]))
     cluster.await_rows("SELECT v FROM spared_t", [("new",)])
+
+
+def test_a_put_that_waits_for_a_late_swap_enters_the_table_that_then_has_the_name(cluster: Cluster, relay: Relay) -> None:
+    with ThreadPoolExecutor(1) as pool:
+        with given_up(cluster, relay, "swapped_", "swap"):
+            putting = pool.submit(cluster.produce, "swapped_t", "p", 0, ndjson([{"k": 1, "v": "new"}]))
+            # The put is usually waiting by then. A gateway that is right passes in any order.
+            wait([putting], timeout=0.3)
+        putting.result()
+    cluster.await_rows("SELECT v FROM swapped_t", [("new",)])
 
 
 @pytest.mark.parametrize("kind", COMMITS)

@@ -158,15 +158,29 @@ impl Client {
     /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
     /// come by a channel to a table where the last record wins do not overtake each other.
     pub async fn submit_confirmed(&self, records: Posted, via: Via) -> Result<Submitted, Refusal> {
-        let stream = records.request.stream;
-        (self.after_announcements(self.0.control.state(), |it| it.altered.contains(&stream)))
-            .await
-            .map_err(|it| Refusal::Overloaded(it.message))?;
+        self.outlast_alterations(records.request.stream).await?;
         let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, via);
         Ok(Submitted {
             is_confirmed: true,
             ..submitted.await?
         })
+    }
+
+    /// Waits for the announced definitions that alter `stream`, and fails if one has taken its name away.
+    async fn outlast_alterations(&self, stream: u64) -> Result<(), Refusal> {
+        let before = self.0.control.state();
+        let after = self.after_announcements(before.clone(), |it| it.altered.contains(&stream));
+        let after = after.await.map_err(|it| Refusal::Overloaded(it.message))?;
+        let name_in = |state: &ControlState| {
+            let own = state.catalog.streams().find(|it| it.id == stream);
+            own.map(|it| it.name.clone())
+        };
+        match Arc::ptr_eq(&before.catalog, &after.catalog) || name_in(&before) == name_in(&after) {
+            true => Ok(()),
+            false => Err(Refusal::Unknown(
+                "the stream was dropped or renamed meanwhile".into(),
+            )),
+        }
     }
 
     /// Every record passes here, so the log gets none that its readers could not take for its stream's.

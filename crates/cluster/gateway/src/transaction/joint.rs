@@ -226,6 +226,8 @@ impl Joint {
         submission: &Submission,
     ) -> Result<Option<Vec<Defined>>, SqlError> {
         let client = &self.changes.0.client;
+        // A definition that was given up before this commit came must not take effect after it.
+        client.fresh_state().await.map_err(unsaved)?;
         loop {
             submission.check_connected()?;
             let state = client.0.control.state();
