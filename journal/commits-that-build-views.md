@@ -10,6 +10,9 @@ A commit takes a step of its own for each view that it builds, and for each tabl
 | Build under hidden names, then rename in one entry | Atomic, for views over stored relations. | The commit's own tables and rows must be hidden too, and somebody must drop what a lost gateway leaves. |
 | Hold the commit's whole catalog change as one pending replacement | Atomic. Replacements already build unseen, and take over at a cut. | See below. |
 
+The first was built, in commit b68b98fe, for the commits to which its drawbacks least apply: those that only add, and whose views read only their own relations. While one made a stream and two views, another session saw no view or both, where it had also seen one.
+That was left out. It covers neither a swap nor a view over stored data, a failed build still leaves the rest, and it changes how most schemas are set up, with only a few tests run on it.
+
 The last can work, so this is not a case of "no fix is possible". It lacks three things:
 
 - A replacement can hold only successors of existing views. It would have to hold new views, streams and plain views, and drops and renames, and be checked again whenever the catalog changes.
