@@ -72,6 +72,8 @@ pub(super) struct Definition {
     pub ended: BTreeSet<String>,
     /// Whether it makes or resumes a materialized view, which may take long and then fail.
     pub builds: bool,
+    /// Whether it only adds to the catalog, and any view that it builds reads only what the transaction has made.
+    pub is_self_contained: bool,
     /// Whether it takes effect only once such a view has been built.
     pub replaces: bool,
     /// About the memory of this one and all those before it.
@@ -187,6 +189,7 @@ impl Changes {
                 .into_iter()
                 .flatten()
                 .any(|it| it.table().is_none()),
+            is_self_contained: is_self_contained(&before, &tried, &defined),
             replaces: defined.replacement.is_some(),
             total_bytes: earlier_bytes + DEFINITION_BYTES + COMPILED_BYTES_PER_BYTE * sql.len(),
             sql,
@@ -335,6 +338,19 @@ fn dropped_from(base: &Catalog, defined: &Defined) -> BTreeSet<u64> {
         .chain(base.plain_views().map(|it| it.id))
         .chain(base.sinks.values().map(|it| it.id));
     ids.filter(|id| defined.dropped.contains(id)).collect()
+}
+
+fn is_self_contained(before: &Catalog, tried: &Tried, defined: &Defined) -> bool {
+    let mut read = defined.view.iter().flat_map(|view| {
+        let inner = tried.catalog.inner_views(view).flat_map(|it| it.streams());
+        view.streams().chain(inner)
+    });
+    read.all(|it| it.id > tried.base.last_id)
+        && names_ended(before, &tried.catalog, defined).is_empty()
+        && defined.dropped.is_empty()
+        && (defined.replacement.is_none()
+            && defined.resumed.is_none()
+            && defined.existing_view.is_none())
 }
 
 /// The id of the stream, table or materialized view of this name.

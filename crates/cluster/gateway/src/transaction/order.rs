@@ -71,7 +71,14 @@ pub(super) async fn in_groups(
     definitions: Vec<Arc<Definition>>,
     written: Vec<Written>,
 ) -> Result<Vec<Vec<Step>>, SqlError> {
+    // Such views have no history to replay, and a failed build takes nothing away that was there before.
+    let is_one_group = !definitions.is_empty()
+        && definitions.iter().all(|it| it.is_self_contained)
+        && written.iter().all(|it| it.is_new);
     let steps = in_order(definitions, written).await?;
+    if is_one_group {
+        return Ok(vec![steps]);
+    }
     let mut must_join = vec![false; steps.len()];
     for (at, step) in steps.iter().enumerate() {
         let Step::Save(written) = step else { continue };
