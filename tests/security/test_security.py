@@ -240,7 +240,7 @@ def test_a_removed_user_loses_its_sessions_and_subscriptions(secured):
 
 @pytest.mark.parametrize("path, body", [(records("wages", "late"), RECORD), ("/v1/sql", b"SELECT 1")], ids=["records", "sql"])
 def test_a_request_that_a_removed_user_had_begun_is_refused(secured, path, body):
-    token = secured.credentials.add_user("slow", "--administer")
+    token = secured.credentials.add_user("slow", "--administer", "--returning")
     status = lambda: secured.request("GET", "/absent", user="slow")[0]
     eventually(lambda: status() == 404)
     begun = secured.https()
