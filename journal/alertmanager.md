@@ -16,6 +16,8 @@ Taking only texts as labels was the first idea. `GROUP BY rack` with a numeric r
 
 ## Paging
 
+The timers and the pager have since changed: see [the first](bug-alerts-judged-again.md) and [the second](bug-alertmanager-misinformed.md).
+
 A webhook wants each change once, in order. Alertmanager wants the present state, again and again, and keeps none across a restart. So the sink keeps its journal, and a *pager* takes the courier's place.
 
 | Where the timers could live | Why, or why not |

@@ -24,4 +24,4 @@
 If no gateway runs for five minutes, Alertmanager resolves every alert. It stores none, so an alert lives only as long as its last message said. A longer life would only move the limit, and would leave the alerts of a dropped sink, or of a cluster that is gone, firing for as long.
 Prometheus's alerts live for four minutes.
 
-The tests are in [`pager_tests.rs`](../crates/cluster/gateway/src/sinks/pager_tests.rs), against a model of Alertmanager with clocks up to a day apart, and in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py). One there gives the same series to a rule of Prometheus and to a sink.
+The tests are in [`pager_tests.rs`](../crates/cluster/gateway/src/sinks/pager_tests.rs), against a model of Alertmanager with clocks up to a day apart, and in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py). One there gives the same series to a rule of Prometheus and to a sink. Those with real programs were seen to fail on 0.2.0. The slow Alertmanager has no test of its own: the tester's script was run again, and passed.

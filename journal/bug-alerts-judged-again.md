@@ -17,6 +17,7 @@ An alert is now a small machine that only steps forward, and stores whether it f
 - Its clock is the running time, which each footstep and each record of a paging sink now has. The trail's uptime was tried on paper: it follows the versions' time, and so stands still for up to two minutes after a correction.
 - A change of the rule is a summary in the journal, with that rule. A journal of format 27 has none. It is replayed under the present rule as before, and its times are then converted by their age, once.
 - A *hold* is a record too. If a view follows the clock, and its sink has not seen the cluster for 5 s, no alert fires or ends for as long as the outage, within 15 to 60 s. A pending timer survives a lull within it. A gap holds alerts in the same way.
+- A sender may know only one gateway, and its loss is no outage to a sink elsewhere. So a view of samples is also held while none have come since any gateway was lost. Holding every view at each such loss would delay pages on suspicion alone, and another kind of stream may simply be quiet.
 - A huge row's values are cut. Treating it as a failing row would have held all the sink's alerts for as long as it stayed.
 
 The hold is in the journal and not in the pager, because a row that vanishes for a moment would otherwise start its `for` again, and a successor would not know.
@@ -25,8 +26,8 @@ The hold is in the journal and not in the pager, because a row that vanishes for
 
 ## What remains, and why
 
-- Nothing tells a gateway that senders have caught up, so a backlog that takes longer than the hold still resolves alerts. So does an outage of the sender alone, as it would in Prometheus.
+- Nothing tells a gateway that senders have caught up, so a backlog that takes longer than the hold still resolves alerts. So does the loss of one sender's gateway while others go on sending, and an outage of the sender alone.
 - **One failing row holds all of a sink's alerts.** A record that fails may fail before it has labels, and would have counted towards any group. So no alert is known to be unaffected, and resolving one could hide an incident. `on_error = 'skip'` says that it may.
 - A pager looks only at the newest version, so an alert that fired and ended while its view lagged pages nobody. With a lag of over 30 s the alert about the sink fires. With less, the alert lasted less than Alertmanager's default `group_wait`.
 
-The machine's tests are in [`alerts_tests.rs`](../crates/cluster/gateway/src/sinks/alerts_tests.rs), which read the journal again after every record. Those with real programs are in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py).
+The machine's tests are in [`alerts_tests.rs`](../crates/cluster/gateway/src/sinks/alerts_tests.rs), which read the journal again after every record. Those with real programs are in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py), and were seen to fail on 0.2.0.

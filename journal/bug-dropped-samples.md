@@ -14,4 +14,4 @@ Remote write 1.0 has senders retry a 5xx and no 4xx, and leaves 429 to them. Pro
 
 A retry counts once as before, since the view has one row for each name, labels and time.
 
-The tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py) and [`test_scraped_views.py`](../tests/clients/test_scraped_views.py).
+The tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py) and [`test_scraped_views.py`](../tests/clients/test_scraped_views.py), and were seen to fail on 0.2.0.

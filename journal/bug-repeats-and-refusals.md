@@ -12,4 +12,6 @@
 Keeping the last taken change only in memory would have been less code. But after a takeover the probe would then be an empty list, which a receiver with a failing database may well accept, so its outage would set changes aside.
 A hash of the address in the journal would have let any reader test guesses at a secret URL.
 
-The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py), [`test_answers.py`](../tests/sinks/test_answers.py) and [`test_sink_topics.py`](../tests/sinks/test_sink_topics.py).
+The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py), [`test_answers.py`](../tests/sinks/test_answers.py) and [`test_sink_topics.py`](../tests/sinks/test_sink_topics.py). All four were seen to fail on 0.2.0.
+
+The tester also suspected that a stale gateway's lower count of delivered changes could leave a late change waiting for ever, and hold back its row. That is so if the change's record has been deleted. A journal now takes such a change as delivered. The test is in `courier_tests.rs`.

@@ -17,4 +17,4 @@ The trial with lagging views was not run again.
 
 **Cost.** Later changes can wait for a slow retracing for longer than two minutes.
 
-The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py). The limit of 120 s has no test.
+The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py). Both were seen to fail on 0.2.0. The first only slows the router: its first form, which stopped it for moments, passed there. The limit of 120 s has no test.

@@ -30,4 +30,4 @@ A gateway now says only what it has read or written itself.
 
 A request that a frozen gateway had already begun can reach the receiver between its refusal of that change and the gap for it. The change then comes again, with `late`. No sender can prevent that. A receiver that ignores a late change which it has kept is safe.
 
-The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py), and force the order with signals.
+The tests are in [`test_takeovers.py`](../tests/sinks/test_takeovers.py), and force the order with signals. All three were seen to fail on 0.2.0.

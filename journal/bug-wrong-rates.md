@@ -26,4 +26,4 @@ A window must now cover the delay too. One of under nine minutes keeps 9 s more.
 - **Replicas whose scrapes overtake one another by more than 0.9 s.** The samples do not say who sent them. With a wider rule, a real restart of a young counter at a scrape interval of 1 s would differ from Prometheus.
 - **A scrape that is missed at one end of the interval.** Prometheus extrapolates by each end's distance, which changes with every millisecond. [A view knows only their sum](metrics-in.md#rates). The error stays within the stated 1.7 scrapes.
 
-Both have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py).
+Both have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py), and were seen to fail on 0.2.0.

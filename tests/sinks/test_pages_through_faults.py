@@ -208,3 +208,29 @@ def test_a_sink_notifies_as_a_rule_of_prometheus_does(tmp_path: Path, clocks: Cl
         await_both("passing", [*ONCE, "firing"])
         assert ours.of(host="lasting") == theirs.of(host="lasting") == ["firing"]
         assert sorted(ours.of(alertname="failing")) == sorted(theirs.of(alertname="failing"))
+
+
+@pytest.mark.parametrize("victim", ["the sink's", "another"])
+def test_an_alert_outlasts_the_one_gateway_that_its_samples_are_sent_to(tmp_path: Path, manager: Manager, victim: str) -> None:
+    (alertmanager, pages), service = manager, Service()
+
+    class Target(Quiet):
+        def do_GET(self) -> None:
+            self.answer(200, service.text())
+
+    with Cluster(tmp_path / "cluster", "--gateways", 2, "--no-restart", workers=1) as cluster, listening(Target) as target:
+        cluster.sql(f"""CREATE STREAM samples WITH (metrics = '1 hour'); CREATE MATERIALIZED VIEW failing AS
+            SELECT labels ->> 'host' AS host FROM rate(samples, 'errors_total', INTERVAL '20 seconds') WHERE value > 0;
+            CREATE SINK failing FROM failing WITH (alertmanager = '{alertmanager.url}', labels = 'host')""")
+        owner = eventually(lambda: cluster.sql("SELECT gateway FROM skewproof.sinks")[0][0])
+        lost = int(owner[-1]) if victim == "the sink's" else 1 - int(owner[-1])
+        to = {"url": f"{cluster.http_urls[lost]}/v1/streams/samples/api/v1/write"}
+        with Prometheus(tmp_path / "prometheus", {"service": job(target)}, remote_write=[to]):
+            service.failing.add("lasting")
+            eventually(lambda: pages.of(host="lasting"))
+            cluster.kill(f"gateway-{lost}")
+            cluster.await_rows("SELECT * FROM failing", [], gateway=1 - lost)
+            cluster.revive(f"gateway-{lost}")
+            service.failing.add("marker")
+            eventually(lambda: pages.of(host="marker"))
+            assert pages.of(host="lasting") == ["firing"]

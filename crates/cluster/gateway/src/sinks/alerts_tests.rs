@@ -325,3 +325,70 @@ fn a_huge_row_keeps_its_labels() {
     assert_eq!(labels, divide(&huge, &rule(0, 0)).expect("a host").0);
     assert!(annotations["text"].ends_with("é…") && annotations["text"].len() < 100_000);
 }
+
+/// One alert, as a rule that is evaluated at every version has it.
+#[derive(Default)]
+struct Evaluated {
+    since_ms: Option<i64>,
+    gone_ms: Option<i64>,
+    is_firing: bool,
+}
+
+impl Evaluated {
+    fn judge(&mut self, is_present: bool, now_ms: i64, rule: &Alerting) {
+        if is_present {
+            self.gone_ms = None;
+            self.is_firing |= now_ms - *self.since_ms.get_or_insert(now_ms) >= rule.for_ms;
+        } else {
+            self.is_firing &=
+                now_ms - *self.gone_ms.get_or_insert(now_ms) < rule.keep_firing_for_ms;
+            self.since_ms.take_if(|_| !self.is_firing);
+        }
+    }
+}
+
+#[test]
+fn drawn_histories_fire_as_a_rule_that_is_evaluated_at_every_version() {
+    for seed in 1..=60_u64 {
+        let mut state = seed;
+        let mut draw = |below: i64| {
+            state = state
+                .wrapping_mul(6_364_136_223_846_793_005)
+                .wrapping_add(1);
+            (state >> 33) as i64 % below
+        };
+        let mut current = rule(draw(6), draw(6));
+        let mut stored = Stored::new(&current);
+        let mut hosts: [(Option<i64>, Evaluated); 3] = Default::default();
+        for _ in 0..120 {
+            stored.pass([0, 1, 1, 2, 9][draw(5) as usize]);
+            stored.time_of_day_ms = draw(86_400_000);
+            let (now_ms, mut changes) = (stored.now.ms, Rows::default());
+            for (host, (value, _)) in hosts.iter_mut().enumerate() {
+                let text = |value| Arc::from(format!(r#"{{"host":{host},"value":{value}}}"#));
+                if draw(4) == 0 {
+                    value.iter().for_each(|it| changes.add(&text(*it), -1));
+                    *value = (draw(2) == 0).then(|| draw(3));
+                    value.iter().for_each(|it| changes.add(&text(*it), 1));
+                }
+            }
+            stored.save(Step::Changes(changes));
+            (hosts.iter_mut()).for_each(|(value, it)| it.judge(value.is_some(), now_ms, &current));
+            if draw(10) == 0 {
+                current = rule(draw(6), draw(6));
+                stored.set(&current);
+                (hosts.iter_mut())
+                    .for_each(|(value, it)| it.judge(value.is_some(), now_ms, &current));
+            }
+            let firing = (0..hosts.len()).filter(|it| hosts[*it].1.is_firing);
+            let expected =
+                Vec::from_iter(firing.map(|it| Arc::from(format!(r#"{{"host":"{it}"}}"#))));
+            assert_eq!(
+                stored.alerts(false),
+                expected,
+                "seed {seed}, {:?}",
+                stored.now
+            );
+        }
+    }
+}

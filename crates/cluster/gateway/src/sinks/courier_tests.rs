@@ -276,3 +276,26 @@ fn only_rows_that_have_come_and_gone_are_ever_forgotten() {
     aside.trim(usize::MAX, 25 * 3_600_000);
     assert_eq!(Vec::from_iter(aside.iter().map(|it| &*it.row)), ["lasting"]);
 }
+
+#[test]
+fn a_delivered_late_change_is_forgotten_even_if_an_old_count_has_been_saved() {
+    let (mut stored, mut rows) = (Stored::default(), Rows::default());
+    rows.add(&"x".into(), 1);
+    let steps = vec![(1, Step::Changes(rows).into())];
+    stored.append(
+        stored
+            .journal
+            .records_for(&steps, usize::MAX, 0, |_| None)
+            .unwrap(),
+    );
+    stored.append(stored.journal.record_for_refusal("no".into(), 0));
+    stored.append(stored.journal.records_for_retries(10_000));
+    stored.append(stored.journal.records_for_rule(None, Default::default(), 0));
+    stored.journal.confirm(2);
+    let first = stored.journal.spent().end;
+    let mut journal = Journal::starting_at(first, 0, 0);
+    for body in &stored.bodies[first as usize..] {
+        journal.push(serde_json::from_str(body).unwrap());
+    }
+    assert_eq!((journal.backlog(), journal.aside.bytes()), (0, 0));
+}

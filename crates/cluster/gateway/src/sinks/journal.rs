@@ -195,7 +195,9 @@ impl Journal {
             self.partial = (number, Rows::default(), Aside::default());
         }
         (part.rows.iter()).for_each(|(row, copies)| self.partial.1.add(row, *copies));
-        (part.aside.into_iter()).for_each(|it| self.partial.2.insert(it, self.delivered));
+        // A stale gateway may have saved a lower count, but only delivered changes are deleted.
+        let delivered = (self.backlog.front()).map_or(part.next_sequence, |(.., it)| it.sequence);
+        (part.aside.into_iter()).for_each(|it| self.partial.2.insert(it, delivered));
         self.partial_alerts.extend(part.alerts);
         if !part.is_last {
             return;

@@ -130,6 +130,8 @@ struct Sinks {
     missed: retrace::Queue,
     budget: budget::Budget,
     touch: Mutex<touch::Touch>,
+    /// When the number of working gateways last fell.
+    lost_gateway_at: Mutex<Option<Instant>>,
 }
 
 impl Client {
@@ -146,6 +148,7 @@ impl Client {
             missed: retrace::Queue::default(),
             budget,
             touch: touch::Touch::new().into(),
+            lost_gateway_at: Mutex::default(),
         });
         sinks.start(sinks.clone().share_out());
         sinks.start(sinks.clone().report_versions());
@@ -187,13 +190,21 @@ impl Sinks {
 
     /// Starts and stops sinks as they and the gateways come and go.
     async fn share_out(self: Arc<Self>) {
-        let (control, mut own, mut asked_at) = (&self.client.0.control, None, None::<Instant>);
+        let (control, mut own, mut asked_at) =
+            (&self.client.0.control, None::<(u64, u64)>, None::<Instant>);
         loop {
             let catalog = self.client.catalog();
             let is_due = asked_at.is_none_or(|it| it.elapsed() >= REVIEW_INTERVAL);
             if !catalog.sinks.is_empty() && is_due {
                 // If no coordinator answers, the gateways keep their shares.
-                (own, asked_at) = (self.place().await.or(own), Some(Instant::now()));
+                let new = self.place().await.or(own);
+                if new
+                    .zip(own)
+                    .is_some_and(|((_, now), (_, before))| now < before)
+                {
+                    *lock(&self.lost_gateway_at) = Some(Instant::now());
+                }
+                (own, asked_at) = (new, Some(Instant::now()));
             }
             // Ids often rise in equal steps.
             let mixed = |id: u64| id.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;

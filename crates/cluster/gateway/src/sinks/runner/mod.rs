@@ -9,6 +9,7 @@
 //! - It reports a version as saved only if it has read that version, or has itself recorded the end of a gap after it.
 //! - It announces no gap for a version that another has saved.
 
+mod outages;
 mod paging;
 
 use std::collections::BTreeMap;
@@ -25,7 +26,8 @@ use skewproof_query::Sink;
 use tokio::sync::{MutexGuard, Notify};
 use tokio::time::{Instant, sleep, timeout};
 
-use self::paging::{Look, moment_of};
+use self::outages::Outages;
+use self::paging::moment_of;
 use super::courier::{Attempt, Courier};
 use super::feed::{Break, Feed, Step, Steps};
 use super::journal::Journal;
@@ -74,9 +76,7 @@ struct State {
     feed: Weak<Feed>,
     /// Whether it has added to the journal since it read it.
     has_written: bool,
-    look: Option<Look>,
-    /// The end of a hold on its alerts that the journal has yet to get.
-    hold_until_ms: Option<i64>,
+    outages: Outages,
     /// How many records the outbox was last seen to have.
     known_records: u64,
     /// The error of the view's failing rows, once the journal has a gap for it.
@@ -218,7 +218,10 @@ impl Runner {
             (journal.version.max(saved + 1)).max(control.sink_beginning(self.sink.id).unwrap_or(0));
         journal.presume(None);
         *lock(&self.state) = State {
-            look: (pages && journal.numbers.end > 0).then(|| Look::at_version(&control, saved)),
+            outages: match journal.numbers.end {
+                0 => Outages::default(),
+                _ => Outages::since(&control, saved),
+            },
             journal,
             began: Some((control.head(), Instant::now())),
             ..State::default()

@@ -1,17 +1,11 @@
 //! What a sink does because it pages: it keeps its rule and its holds in its journal, and answers its pagers.
-//!
-//! # Holds
-//!
-//! After an outage, `now()` has moved on before the senders' backlog has arrived. A view that follows the clock is
-//! then exact, and yet shows every rate as gone and every host as silent. Nothing says when the senders have caught
-//! up, so its alerts are held for about as long as the outage, within [`HOLD_MS`].
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Result;
-use skewproof_control::{ControlState, Upstream, Version};
+use skewproof_control::{ControlState, Version};
 use skewproof_net::lock;
 use skewproof_query::{Alerting, Sink};
 use tokio::sync::futures::Notified;
@@ -24,33 +18,8 @@ use crate::sinks::pager::{CHECK_INTERVAL, MAX_LAG, Outlook};
 use crate::sinks::records::Record;
 use crate::sinks::timing::Moment;
 
-/// A sink that has not looked at the cluster for longer, by its own clock or the versions', has seen an outage.
-const OUTAGE_MS: i64 = 5_000;
-/// By default, Prometheus tries again within 5 s, and the Collector within 45 s.
-const HOLD_MS: (i64, i64) = (15_000, 60_000);
-
-/// Outages that follow one another can hold the alerts for longer, which raises the alert about the sink.
+/// Alerts that are held for longer raise the alert about the sink.
 const LONGEST_QUIET_HOLD: Duration = Duration::from_secs(120);
-
-/// The cluster's times when a sink last looked.
-#[derive(Clone, Copy)]
-pub struct Look {
-    time_ms: i64,
-    running_ms: i64,
-    at: Instant,
-}
-
-impl Look {
-    /// That of the gateway which saved `version`. One that has left the trail is long ago.
-    pub fn at_version(control: &ControlState, version: Version) -> Self {
-        let (time_micros, running_micros) = control.times_at(version).unwrap_or_default();
-        Self {
-            time_ms: time_micros / 1000,
-            running_ms: running_micros / 1000,
-            at: Instant::now(),
-        }
-    }
-}
 
 /// The running time of `version`, if the trail has it.
 pub fn moment_of(control: &ControlState, version: Version) -> Option<Moment> {
@@ -83,38 +52,17 @@ impl State {
             .then_some((alerts, saved.unwrap_or(alerts.last_whole())))
     }
 
-    /// Notes that a hold is due if there has been an outage since the last call.
-    fn look(&mut self, control: &ControlState, sink: &Sink) {
-        let now = Look {
-            time_ms: control.time_micros() / 1000,
-            running_ms: control.clock_micros / 1000,
-            at: Instant::now(),
-        };
-        let Some(last) = self.look.replace(now) else {
-            return;
-        };
-        let unseen_ms = (now.at - last.at).as_millis() as i64;
-        let outage_ms = unseen_ms.max(now.time_ms - last.time_ms);
-        let follows_time = || {
-            let source = control.sink_source(sink, Version::MAX);
-            source.is_some_and(|it| {
-                Upstream::of_rows(it.rows.view.id, &control.layout).follows_time()
-            })
-        };
-        if outage_ms > OUTAGE_MS && follows_time() {
-            // A gateway that has just woken still has an old state.
-            let running_ms = now.running_ms.max(last.running_ms + unseen_ms);
-            let until_ms = running_ms + outage_ms.clamp(HOLD_MS.0, HOLD_MS.1);
-            self.hold_until_ms = self.hold_until_ms.max(Some(until_ms));
-        }
+    /// Whether the journal lacks a hold that is due now.
+    fn lacks_hold(&mut self, sinks: &Sinks, control: &ControlState, sink: &Sink) -> bool {
+        (self.outages).look(control, sink, *lock(&sinks.lost_gateway_at));
+        (self.journal.alerts.iter()).any(|it| !it.is_held_until(self.outages.until_ms))
     }
 
     /// Whether the journal lacks the sink's rule, or a hold.
-    fn is_paging_outdated(&mut self, control: &ControlState, sink: &Sink) -> bool {
+    fn is_paging_outdated(&mut self, sinks: &Sinks, control: &ControlState, sink: &Sink) -> bool {
         match (&self.journal.alerts, sink.destination.alerting()) {
             (Some(alerts), Some(rule)) if alerts.go_by(rule) => {
-                self.look(control, sink);
-                self.hold_until_ms.is_some()
+                self.lacks_hold(sinks, control, sink)
             }
             (None, None) => false,
             _ => true,
@@ -122,7 +70,7 @@ impl State {
     }
 
     /// The records for the next of those.
-    fn records_for_paging(&mut self, control: &ControlState, sink: &Sink) -> Vec<Record> {
+    fn records_for_paging(&self, control: &ControlState, sink: &Sink) -> Vec<Record> {
         let (journal, rule) = (&self.journal, sink.destination.alerting());
         let recorded = journal.alerts.as_ref().filter(|it| it.paging().is_some());
         let whole = (self.saved(control).or(recorded.map(Alerts::last_whole))).unwrap_or(Moment {
@@ -131,8 +79,7 @@ impl State {
             step_ms: 0,
         });
         if recorded.zip(rule).is_some_and(|(it, rule)| it.go_by(rule)) {
-            let until_ms = self.hold_until_ms;
-            return Vec::from_iter(until_ms.map(|it| journal.record_for_hold(whole, it)));
+            return vec![journal.record_for_hold(whole, self.outages.until_ms)];
         }
         let shift_ms = (control.clock_micros - control.next_time_micros()) / 1000;
         journal.records_for_rule(rule, whole, shift_ms)
@@ -155,7 +102,7 @@ impl Runner {
         with_resolved: bool,
     ) -> Outlook {
         let (control, mut state) = (sinks.client.0.control.state(), lock(&self.state));
-        state.look(&control, sink);
+        let lacks_hold = state.lacks_hold(sinks, &control, sink);
         let known = state.alerts(&control, rule);
         let of_view = control.catalog.view(&sink.view).and_then(|view| {
             let unreadable = crate::readable(&control, view).err().map(|it| it.message);
@@ -164,8 +111,7 @@ impl Runner {
         let is_behind = known.is_some_and(|(_, now)| {
             control.clock_micros / 1000 - now.ms > MAX_LAG.as_millis() as i64
         });
-        let judged =
-            known.filter(|(it, now)| state.hold_until_ms.is_none() && !it.await_input(*now));
+        let judged = known.filter(|(it, now)| !lacks_hold && !it.await_input(*now));
         let mut held_since = lock(&self.held_since);
         if known.is_some() {
             *held_since = judged
@@ -184,7 +130,7 @@ impl Runner {
             trouble: (of_view.or_else(|| state.view_error.clone()))
                 .or_else(|| state.failure.as_deref().map(String::from))
                 .or_else(|| is_failing.then(|| "some of its rows fail".into()))
-                .or_else(|| is_held.then(|| "one outage has followed another".into()))
+                .or_else(|| is_held.then(|| "its input may be late, after an outage".into()))
                 .or_else(|| is_behind.then(|| format!("it is over {MAX_LAG:?} behind"))),
         }
     }
@@ -219,19 +165,12 @@ impl Runner {
         let now = || (sinks.client.0.control.state(), lock(&self.defined).clone());
         while {
             let (control, sink) = now();
-            lock(&self.state).is_paging_outdated(&control, &sink)
+            lock(&self.state).is_paging_outdated(sinks, &control, &sink)
         } {
             let turn = self.turn.lock().await;
             let (control, sink) = now();
             let records = lock(&self.state).records_for_paging(&control, &sink);
             self.append(sinks, turn, records).await?;
-            let State {
-                journal,
-                hold_until_ms,
-                ..
-            } = &mut *lock(&self.state);
-            let is_held = |ms| journal.alerts.iter().any(|it| it.is_held_until(ms));
-            hold_until_ms.take_if(|it| is_held(*it));
         }
         Ok(())
     }
