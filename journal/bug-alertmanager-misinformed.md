@@ -17,6 +17,8 @@
 
 **Repeating a resolution is dangerous.** A gateway that wakes would resolve the next incident, which its successor has raised. So unless it is in touch, has caught up and is reading its view, it repeats a resolution only if Alertmanager does not list that alert.
 
+At first only repeats were doubted. A second tester (a model) woke a gateway whose timers ran out in the versions that it had missed, and it fired what its successor had already resolved. Until it has caught up, it now fires nothing either.
+
 **Cost.** Each resolved alert is sent 60 more times. In a group that has other alerts, Alertmanager may mention a resolution twice, as it does for Prometheus. That cannot be had otherwise: it does not say whether it has passed one on.
 
 ## What remains, and why

@@ -16,7 +16,7 @@ An alert is now a small machine that only steps forward, and stores whether it f
 
 - Its clock is the running time, which each footstep and each record of a paging sink now has. The trail's uptime was tried on paper: it follows the versions' time, and so stands still for up to two minutes after a correction.
 - A change of the rule is a summary in the journal, with that rule. A journal of format 27 has none. It is replayed under the present rule as before, and its times are then converted by their age, once.
-- A *hold* is a record too. If a view follows the clock, and its sink has not seen the cluster for 5 s, no alert fires or ends for as long as the outage, within 15 to 60 s. A pending timer survives a lull within it. A gap holds alerts in the same way.
+- A *hold* is a record too. If a view follows the clock, and its sink has not seen the cluster for 5 s, no alert fires or ends for as long as the outage, within 15 to 60 s. A timer that was pending before survives a lull within it. At first any did, and a second tester (a model) had a row page after half its `for`, because the outage itself had started the timer. A gap holds alerts in the same way.
 - A sender may know only one gateway, and its loss is no outage to a sink elsewhere. So a view of samples is also held while none have come since any gateway was lost. Holding every view at each such loss would delay pages on suspicion alone, and another kind of stream may simply be quiet.
 - A huge row's values are cut. Treating it as a failing row would have held all the sink's alerts for as long as it stayed.
 

@@ -9,7 +9,8 @@ With remote write's defaults, a p99 that was always 0.099 s read as up to 8.7 s,
 It now ends 9 s earlier. A delay that followed each series' newest sample would need no constant, but the buckets of one histogram would again end at different times, and a series that has stopped would never fade.
 The constant is 5 s for the batch and 4 s for the scrape and the request. Ten was the first choice. By calculation, the tester's reproduction would then have begun to watch while its series was still too young to fill the interval.
 
-A window must now cover the delay too. One of under nine minutes keeps 9 s more. A longer one is left as it was, so that an upgrade and an `apply` rebuild nothing: an interval that takes all of it can lack its first 9 s, just after a step of the window.
+A window must now cover the delay too, so it keeps 9 s more. At first only short ones did, to spare long ones a rebuild at the next `apply`. A second tester (a model) then read an increase of 60,000 as 59,300, over a whole window of ten minutes.
+A window that 0.2.0 made stays as it is until it is replaced. Until then an interval that takes all of it is refused if it is under nine minutes, and otherwise can lack its first 9 s, just after a step of the window.
 
 **Cost.** Every alert on a rate is 9 s later. Stored views that use these functions are replaced after an upgrade.
 

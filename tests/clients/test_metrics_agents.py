@@ -332,8 +332,8 @@ def test_a_sender_needs_the_right_to_produce(tmp_path: Path) -> None:
         ("CREATE STREAM bad (k INT) WITH (metrics = '1 hour')", "takes no columns"),
         ("CREATE STREAM bad WITH (metrics = '1 second')", "at least 10 seconds"),
         ("CREATE STREAM taken WITH (metrics = '1 hour')", "already exists"),
-        ("SELECT * FROM rate(taken, 'm', INTERVAL '2 hours')", "keeps only 3600 seconds"),
-        ("CREATE MATERIALIZED VIEW v AS SELECT value FROM increase(taken, 'm', INTERVAL '1 day')", "keeps only 3600 seconds"),
+        ("SELECT * FROM rate(taken, 'm', INTERVAL '2 hours')", "keeps only 3609 seconds"),
+        ("CREATE MATERIALIZED VIEW v AS SELECT value FROM increase(taken, 'm', INTERVAL '1 day')", "keeps only 3609 seconds"),
         ("SELECT * FROM rate(taken, 'm')", "rate takes a relation"),
         ("SELECT * FROM histogram_quantile(taken, 'm', INTERVAL '1 minute', 99)", "from 0 to 1"),
     ],
@@ -426,3 +426,9 @@ def test_a_full_gateway_or_one_with_a_wrong_clock_makes_no_sender_drop_a_sample(
             clocks.restart(cluster, "gateway-0")
             cluster.await_rows("SELECT count(*) < 2 FROM samples", [(True,)])
             assert eventually(lambda: (status := write(cluster, "samples", request)[0]) != 503 and status) == 204
+
+
+def test_a_long_window_keeps_the_delay_too(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM whole WITH (metrics = '10 minutes')")
+    [(definition,)] = cluster.sql("SELECT definition FROM skewproof.views WHERE view = 'whole'")
+    assert f"INTERVAL '{600 + DELAY} seconds'" in definition

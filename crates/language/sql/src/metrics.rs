@@ -17,7 +17,7 @@ const STEPS: i64 = 12;
 /// An interval ends this long before now, since later samples may be on their way. By default Prometheus keeps
 /// one for up to 5 s, and its time is that at which its scrape began.
 const DELAY_SECONDS: i64 = 9;
-/// An interval of this length may take all of a window, although the delay then puts its start just outside.
+/// A window of release 0.2.0 lacks the delay. An interval of this length, which that hardly changes, may still take all of it.
 const LONG_SECONDS: i64 = 60 * DELAY_SECONDS;
 /// A bucket whose `le` is not such a number is ignored, as in Prometheus. None of these is too large for a double.
 const BOUND: &str = "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9]{1,40})([eE][+-]?[0-9]{1,2})?\
@@ -28,7 +28,6 @@ const BOUND: &str = "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9
 pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
     let sent = format!("{name}_sent");
     let (view, stream, step) = (quoted(name), quoted(&sent), micros / STEPS);
-    let window = micros / 1_000_000;
     let create_stream = format!(
         "CREATE STREAM IF NOT EXISTS {stream} (ts TIMESTAMPTZ NOT NULL, name TEXT NOT NULL, labels TEXT NOT NULL, \
          value DOUBLE PRECISION) WITH (retention = '{} seconds')",
@@ -39,12 +38,7 @@ pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
          FROM {stream} WHERE ts >= date_bin('{} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{} seconds' \
          GROUP BY ts, name, {stream}.labels",
         (step / 1_000_000).max(1),
-        window
-            + if window < LONG_SECONDS {
-                DELAY_SECONDS
-            } else {
-                0
-            }
+        micros / 1_000_000 + DELAY_SECONDS
     );
     [(sent, create_stream), (name.into(), create_view)]
 }

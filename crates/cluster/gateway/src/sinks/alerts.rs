@@ -231,7 +231,7 @@ impl Alerts {
         self.settle(whole);
         let hold = &mut self.paging.hold;
         if !hold.covers(whole) {
-            hold.after = whole.version;
+            (hold.after, hold.after_ms) = (whole.version, whole.ms);
         }
         change(hold);
     }

@@ -212,6 +212,7 @@ fn a_hold_lets_nothing_fire_or_end_and_restarts_no_timer() {
         ("####", ".......", "#####.."),
         ("....", "#####..", "......."),
         ("...#", "....###", ".....##"),
+        ("....", "#...####", ".......#"),
     ] {
         let mut stored = Stored::new(&rule(3, 0));
         stored.play(past);

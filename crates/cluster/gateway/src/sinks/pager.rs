@@ -70,7 +70,7 @@ struct Pager {
     told: Told,
     /// All labels of the alerts that were last firing, by those that come from columns.
     keys: BTreeMap<Arc<str>, Key>,
-    /// The last version for which another gateway may have spoken. An earlier one resolves nothing.
+    /// The last version for which another gateway may have spoken. An earlier one fires and resolves nothing.
     missed: Version,
     /// The last [`Touch::missed`] that has been acted on.
     touch_missed: Version,
@@ -176,9 +176,9 @@ impl Pager {
             let head = || sinks.client.0.control.state().head();
             self.adopt(&line, head).await;
             let touch = *lock(&sinks.touch);
-            self.note_touch(&touch);
+            self.note_touch(&touch, head());
             let outlook = runner.outlook(sinks, line.sink, line.rule, self.lacks_resolutions);
-            self.note_outlook(&line, outlook);
+            self.note_outlook(&line, outlook, &touch);
             let outcome = self.send(&line, || *lock(&sinks.touch), || sinks.now_ms());
             let failure = outcome.await.err();
             let usual = CHECK_INTERVAL * (1 + self.told.len() / ALERTS_IN_CHECK).min(5) as u32;
@@ -189,8 +189,10 @@ impl Pager {
         }
     }
 
-    fn note_touch(&mut self, touch: &Touch) {
-        self.missed = self.missed.max(touch.missed);
+    fn note_touch(&mut self, touch: &Touch, head: Version) {
+        // A gateway that has just woken may not have noted that version yet.
+        let missed = touch.length().map_or(head, |_| touch.missed);
+        self.missed = self.missed.max(missed);
         if touch.length().is_some()
             && std::mem::replace(&mut self.touch_missed, touch.missed) != touch.missed
         {
@@ -227,7 +229,7 @@ impl Pager {
         }
     }
 
-    fn note_outlook(&mut self, line: &Line, outlook: Outlook) {
+    fn note_outlook(&mut self, line: &Line, outlook: Outlook, touch: &Touch) {
         // A journal that is being read again shows no trouble, although none may have ended.
         let is_known = outlook.reached.is_some_and(|it| it.version >= self.missed);
         if outlook.trouble.is_some() || is_known {
@@ -237,7 +239,10 @@ impl Pager {
             if now.version > self.reached.0 {
                 self.reached = (now.version, Instant::now());
             }
-            self.note_alerts(line, outlook.alerts, now, is_known && outlook.is_complete);
+            // What fired at an earlier version may have been fired and resolved by another gateway.
+            if is_known || self.is_current(touch) {
+                self.note_alerts(line, outlook.alerts, now, is_known && outlook.is_complete);
+            }
         }
         self.note_trouble(line);
         self.told.forget_resolved();

@@ -143,7 +143,7 @@ impl Gateway {
                 self.touch.note(head());
             }
             self.pager.adopt(&line, head).await;
-            self.pager.note_touch(&self.touch);
+            self.pager.note_touch(&self.touch, head());
             let version = if hears { head() } else { self.pager.reached.0 };
             let outlook = hosts.map(|hosts| Outlook {
                 reached: Some(Moment {
@@ -154,7 +154,8 @@ impl Gateway {
                 is_complete: true,
                 trouble: None,
             });
-            self.pager.note_outlook(&line, outlook.unwrap_or_default());
+            self.pager
+                .note_outlook(&line, outlook.unwrap_or_default(), &self.touch);
             let sending = self
                 .pager
                 .send(&line, || self.touch, || manager.gateway_ms());
@@ -207,7 +208,8 @@ async fn a_gateway_that_wakes_undoes_nothing_and_takes_on_what_its_successor_has
     first.run(&manager, 5, Some("b"), true).await;
     Gateway::new().run(&manager, 20, Some("ac"), true).await;
     assert_eq!(manager.take_story(), "+a+b-a+a+c-b");
-    first.run(&manager, 5, Some("b"), false).await;
+    // The timer of another runs out in the versions that it has missed.
+    first.run(&manager, 5, Some("bd"), false).await;
     assert_eq!(manager.take_story(), "");
     first.run(&manager, 20, Some("a"), true).await;
     assert_eq!(manager.take_story(), "-c");

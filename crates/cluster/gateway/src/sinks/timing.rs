@@ -21,8 +21,10 @@ pub struct Moment {
 /// A time in which a view's rows prove nothing, so that no alert fires or is resolved.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Hold {
-    /// The last version before it.
+    /// The last version before it, and that one's time.
     pub after: Version,
+    #[serde(default)]
+    pub after_ms: i64,
     /// It lasts at least until the version with this number, and the one with this time.
     pub until_version: Version,
     pub until_ms: i64,
@@ -119,10 +121,11 @@ impl Timing {
 
     /// Whether it would keep its timer, if the condition held again at `now`.
     pub fn would_go_on(&self, now: Moment, Terms { hold, .. }: &Terms) -> bool {
+        // A timer that began within a hold may be due only to the outage.
+        let is_held = self.since_ms <= hold.after_ms && hold.covers(now.before());
         // A row whose values change is removed and added in one version.
-        let is_brief = |gone: Moment| {
-            gone.version >= now.version || (gone.version > hold.after && hold.covers(now.before()))
-        };
+        let is_brief =
+            |gone: Moment| gone.version >= now.version || (is_held && gone.version > hold.after);
         self.is_firing() || self.gone.is_none_or(is_brief)
     }
 

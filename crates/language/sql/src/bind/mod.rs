@@ -33,7 +33,7 @@ pub use aggregates::AggregateCall;
 pub(crate) use aggregates::FIRST_AGGREGATE;
 use operators::equal;
 pub(crate) use query::{
-    BoundView, Copies, Label, all_expressions, bind_query, bind_view, bind_with_slots,
+    BoundView, Copies, Label, all_expressions, bind_groups, bind_query, bind_view, bind_with_slots,
     infer_parameters, returns_set,
 };
 pub(crate) use scope::Named;

@@ -145,6 +145,7 @@ impl<'p, 'a> Grouping<'p, 'a> {
         if let Some(at) = self.determined.iter().position(|it| it.0 == id) {
             self.keys.push(self.determined.swap_remove(at));
             self.ungrouped.remove(&id);
+            self.planner.determined_keys.push(id);
         }
         if !self.ungrouped.contains(&id) {
             return Ok(());

@@ -128,6 +128,19 @@ pub(crate) fn bind_view(
     })
 }
 
+/// The plan and the outputs of a view's query, and those keys of its aggregations that no GROUP BY names.
+pub(crate) fn bind_groups(
+    environment: &dyn Environment,
+    query: &ast::Query,
+) -> Result<(Plan, Vec<Named>, Vec<ColumnId>), SqlError> {
+    let mut planner = Planner {
+        is_for_view: true,
+        ..Planner::new(environment)
+    };
+    let Bound { plan, outputs, .. } = planner.query(query)?;
+    Ok((plan, outputs, planner.determined_keys))
+}
+
 /// The type that its place gives each `$n` of `query`, by `n - 1`. Binding may end early at an
 /// error, which is not reported here, since it shows when the query is described or run.
 pub(crate) fn infer_parameters(
@@ -178,6 +191,8 @@ struct Planner<'a> {
     /// Whether some text so far may be a digit that was cast to `"char"`.
     may_have_char_digit: bool,
     plain_views: Vec<u64>,
+    /// The columns that have become keys only because their table's key is one.
+    determined_keys: Vec<ColumnId>,
     is_for_view: bool,
     /// Only a view has any.
     labels: BTreeMap<ColumnId, Label>,
@@ -281,6 +296,7 @@ impl<'a> Planner<'a> {
             may_have_names: false,
             may_have_char_digit: false,
             plain_views: Vec::new(),
+            determined_keys: Vec::new(),
             is_for_view: false,
             labels: BTreeMap::new(),
             is_in_plain_view: false,
