@@ -12,7 +12,7 @@ Remote write 1.0 has senders retry a 5xx and no 4xx, and leaves 429 to them. Pro
 | OTLP's `rejected_data_points` said 5 for one point. | It counted samples. | It counts points. |
 | A numeric `GROUP BY` column was scraped as a gauge if the view had a `LIMIT`, a window, `ROLLUP` or a subquery. The scrape failed once two rows differed only in it. | Keys were taken from the last of the views that the statement is compiled to. | The statement is bound again for each scrape, and its outputs are traced to the keys. |
 
-A second tester (a model) found that the last fix made a label of a column which only depends on a grouped key of its table. The binder now says which keys it has added.
+A second tester (a model) found that the last fix made a label of a column which only depends on a grouped key of its table. The binder now says which keys it has added, and [`metrics.rs`](../crates/language/sql/tests/metrics.rs) tests that.
 
 A retry counts once as before, since the view has one row for each name, labels and time.
 

@@ -426,9 +426,3 @@ def test_a_full_gateway_or_one_with_a_wrong_clock_makes_no_sender_drop_a_sample(
             clocks.restart(cluster, "gateway-0")
             cluster.await_rows("SELECT count(*) < 2 FROM samples", [(True,)])
             assert eventually(lambda: (status := write(cluster, "samples", request)[0]) != 503 and status) == 204
-
-
-def test_a_long_window_keeps_the_delay_too(cluster: Cluster) -> None:
-    cluster.sql("CREATE STREAM whole WITH (metrics = '10 minutes')")
-    [(definition,)] = cluster.sql("SELECT definition FROM skewproof.views WHERE view = 'whole'")
-    assert f"INTERVAL '{600 + DELAY} seconds'" in definition

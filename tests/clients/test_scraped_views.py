@@ -106,12 +106,3 @@ def test_a_grouping_column_is_a_label_however_the_view_is_compiled(cluster: Clus
         CREATE MATERIALIZED VIEW {name} AS SELECT team, rack, avg(cpu) AS cpu FROM {name}_usage GROUP BY {ending}""")
     cluster.sql(f"INSERT INTO {name}_usage VALUES ('a', 7, 1, now()), ('a', 9, 1, now())")
     assert samples(cluster, name) == {f'{name}_cpu{{team="a",rack="{rack}"}} 1' for rack in (7, 9)}
-
-
-def test_a_column_that_a_grouped_key_determines_stays_a_gauge(cluster: Cluster) -> None:
-    cluster.sql("""CREATE STREAM uses (host TEXT, cpu DOUBLE PRECISION);
-        CREATE TABLE quotas (host TEXT PRIMARY KEY, quota DOUBLE PRECISION)""")
-    cluster.sql("INSERT INTO uses VALUES ('a', 0.5); INSERT INTO quotas VALUES ('a', 0.9)")
-    cluster.sql("""CREATE MATERIALIZED VIEW used AS
-        SELECT quotas.host, quota, max(cpu) AS top FROM uses JOIN quotas USING (host) GROUP BY quotas.host""")
-    assert samples(cluster, "used") == {'used_quota{host="a"} 0.9', 'used_top{host="a"} 0.5'}

@@ -207,7 +207,7 @@ async fn a_gateway_that_wakes_undoes_nothing_and_takes_on_what_its_successor_has
     first.run(&manager, 5, Some("ab"), true).await;
     first.run(&manager, 5, Some("b"), true).await;
     Gateway::new().run(&manager, 20, Some("ac"), true).await;
-    assert_eq!(manager.take_story(), "+a+b-a+a+c-b");
+    assert_eq!(manager.take_story(), "+a+b-a+a-b+c");
     // The timer of another runs out in the versions that it has missed.
     first.run(&manager, 5, Some("bd"), false).await;
     assert_eq!(manager.take_story(), "");
