@@ -127,6 +127,9 @@ These twelve explain most of the design. Read them in this order.
 - [Logging compiled definitions](compiled-definitions.md): a gateway logs the difference between two catalogs, in batches.
 - [Replacing a view](replacing-a-view.md): why the new view has its own id, and takes the name at a cut.
 - [Changing columns, and keeping state](altering.md): slots in the log, and checkpoints that a new view inherits.
+- [One path for commits, and one rule for their outcome](announced-commits.md)
+- [Why a commit that builds a view is still not atomic](commits-that-build-views.md)
+- [Comparing definitions by what they mean](meaning-of-definitions.md)
 
 ### Input and tables
 
@@ -188,6 +191,7 @@ These twelve explain most of the design. Read them in this order.
 - [Slow workers, and busy hosts](slow-workers.md): telling a sick machine from a hot key or an overload.
 - [Planned stops](planned-stops.md): handing over on SIGTERM, and health checks for every role.
 - [Clients that go around a sick gateway](hedging-clients.md): hedged batches, and subscribers that move.
+- [Stated limits of stored state, and why they remain](limits-that-remain.md)
 
 ### Upgrades and operation
 
@@ -219,6 +223,7 @@ These twelve explain most of the design. Read them in this order.
 - [Features that meet in the simulator](mixed-simulation.md): each seed draws its own, and what is still missing.
 - [The benchmark](benchmark.md): measuring staleness, and checking a billion events.
 - [The lifecycle feed](lifecycle-feed.md): sizing a feed whose jobs are born and end, and checking views that are too large or have a range.
+- [Testing commits against a model](a-model-of-commits.md)
 
 ## Measurements
 
@@ -236,6 +241,7 @@ These twelve explain most of the design. Read them in this order.
 - [The main job, old against new](old-against-new.md): cheaper than 2e1a7bb and 36e11a6, and staler.
 - [The figures of one commit](figures-of-one-commit.md): every run behind the performance page, and the trials before them.
 - [Everything together](everything-together.md): tables, frozen rows, many views, readers and sinks in one run.
+- [Why the overall top 50 stops once memory is full](full-memory-top-n.md)
 
 ## Reviews and checks
 
@@ -309,6 +315,16 @@ These twelve explain most of the design. Read them in this order.
 - [Small HTTP requests took a gateway or a worker past its limits](bug-swollen-requests.md)
 - [Acknowledged records that ended every router](bug-unreadable-records.md)
 - [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)
+- [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
+- [Lifting a halt lost a view](bug-lift-loses-a-view.md)
+- [After a lifted halt, a new stream inherited a lost one's records](bug-lifted-halt.md)
+- [A producer's put can vanish while its table is rotated](bug-put-lost-by-rotation.md)
+- [A rolling restart of full workers rebuilt their views](bug-restart-rebuilds-views.md)
+- [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
+- [`count(DISTINCT)` by very many groups took a gateway past its limit](bug-uncounted-sets.md)
+- [Rates and quantiles were wrong with no fault](bug-wrong-rates.md)
+- [Faults of full workers and gateways that are still open](open-faults-of-full-workers.md)
+- [Faults of topics and their formats that are still open](open-faults-of-topics.md)
 
 ### Fixed: SQL and its answers
 
@@ -377,6 +393,11 @@ These twelve explain most of the design. Read them in this order.
 - [VARCHAR beside CHAR: a wrong deletion, and two refusals](bug-varchar-beside-char.md)
 - [TUMBLE and HOP followed the session's zone](bug-windows-in-a-zone.md)
 - [A chain of WITH queries was refused](bug-with-chain.md)
+- [Parts of the console stayed behind](bug-console-stays-behind.md)
+- [Definitions that harmed what they did not name](bug-definitions-and-their-neighbours.md)
+- [Readers took names from one version and rows from another](bug-names-and-rows.md)
+- [A Python subscriber moved without a snapshot](bug-python-skips-snapshot.md)
+- [Three valid inputs were refused](bug-three-needless-refusals.md)
 
 ### Fixed: input and writes
 
@@ -412,6 +433,21 @@ These twelve explain most of the design. Read them in this order.
 - [Times that changed on their way in](bug-time-parameters.md)
 - [A prepared write counted twice after ADD COLUMN](bug-returning-counted-twice.md)
 - [Writes went to columns and tables that an ALTER had changed](bug-writes-beside-alter.md)
+- [A large commit that saved nothing blocked its table for a minute](bug-abandoned-stage.md)
+- [A commit counted twice, or was saved although it got 40001](bug-commit-applied-twice.md)
+- [A commit looked void, and appeared later](bug-commit-looks-void.md)
+- [A discarded repeat erased a confirmed SQL write](bug-duplicate-erases-commit.md)
+- [Two reloads of empty tables mixed](bug-empty-reload-unchecked.md)
+- [A change to an equal value was undone](bug-equal-value-overwritten.md)
+- [A backlog brought deleted rows back, and an `ALTER` removed rows that had been put again](bug-eras-end-too-soon.md)
+- [Two transactions that created one table both committed](bug-first-loads-mix.md)
+- [An integer in a frame's document became a double](bug-frame-widens-integers.md)
+- [A definition took effect after its client had looked](bug-late-definitions.md)
+- [Four records that were not saved as they were given](bug-load-and-paths.md)
+- [Confirmed inserts vanished while their table was rotated](bug-lost-by-rotation.md)
+- [A file from pandas lost its index column](bug-pandas-index-lost.md)
+- [A producer of other keys failed a reload](bug-producer-starves-reload.md)
+- [A commit went on after its client had hung up](bug-unanswered-commit.md)
 
 ### Fixed: stalls and memory
 
@@ -448,6 +484,12 @@ These twelve explain most of the design. Read them in this order.
 - [A slow read restarted for a minute on a nearly full worker](bug-read-restarted.md)
 - [A long value that many rows share ended a worker at each checkpoint](bug-repeated-values.md)
 - [Binary numerics and COPY's NULL text could end a gateway](bug-swollen-parameters.md)
+- [A view that cannot freeze ended its worker again and again](bug-large-view-ends-workers.md)
+- [An aggregate that took over a minute failed as "unavailable"](bug-long-scan-unavailable.md)
+- [A heartbeat with an absurd version made a coordinator panic](bug-overflowing-reports.md)
+- [A worker that took a stopping one's cell was evicted as slow](bug-receiver-taken-for-slow.md)
+- [An ordinary view had a critical view's input refused](bug-refused-for-another-view.md)
+- [Repeated loads filled a worker without bound](bug-repeated-loads.md)
 
 ### Fixed: suspension and sharing
 
@@ -475,6 +517,7 @@ These twelve explain most of the design. Read them in this order.
 - [A view was suspended while it waited for rows that a router had lost](bug-suspended-for-lost-rows.md)
 - [A view that was suspended as it left a shared view could not be resumed](bug-suspended-while-leaving.md)
 - [One suspended view makes every gateway unready](bug-unready-below-a-suspended-view.md)
+- [One suspension of a shared view cost its views for good](bug-shared-view-never-returns.md)
 
 ### Fixed: checkpoints, recovery and trimming
 
@@ -503,6 +546,11 @@ These twelve explain most of the design. Read them in this order.
 - [What 22415ca5 stored did not open](bug-format-26-stranded.md)
 - [Starting 22415ca5 on upgraded data destroyed its checkpoints](bug-older-release-returns.md)
 - [A control log of 22415ca5 replayed to another state](bug-replay-of-released-logs.md)
+- [Five ways in which a backup failed its owner](bug-backups-with-one-weak-file.md)
+- [One planned stop lost a table whose workers all had good copies](bug-move-evicts-its-receiver.md)
+- [An upgrade lost every definition after a replacement](bug-replayed-replacement.md)
+- [A cell that a recovery fell back on lost all its rows of another view](bug-returned-cell-loses-rows.md)
+- [Two tools did other than their flags said](bug-tools-and-their-flags.md)
 
 ### Fixed: Kafka and the log
 
@@ -563,6 +611,19 @@ These twelve explain most of the design. Read them in this order.
 - [Values that came with a schema were changed or rejected](bug-registered-values.md)
 - [A Protobuf type that was nested after a map was read as its neighbour](bug-nested-protobuf-type.md)
 - [A short stall made a restarted copier ask about each partition singly](bug-stalled-lookups.md)
+- [`ALTER TABLE` lost a whole fetch of a followed table](bug-late-save-of-a-closed-reading.md)
+- [A second reading of a topic deleted, revived and overwrote rows](bug-second-readings-undo-rows.md)
+- [Three changes that a followed table judged too early](bug-undecided-changes.md)
+
+### Fixed: sinks, pages and samples
+
+- [Alertmanager lost resolutions and alerts](bug-alertmanager-misinformed.md)
+- [Alerts were judged by the wrong clock, and by the wrong rule](bug-alerts-judged-again.md)
+- [Senders were told to drop good samples, and scrapes lost labels](bug-dropped-samples.md)
+- [A sink's repeats and refusals harmed other changes](bug-repeats-and-refusals.md)
+- [Sinks gave up versions that could have been retraced](bug-retracing-given-up.md)
+- [A new sink announced rows that its own commit had deleted](bug-sink-saw-half-a-commit.md)
+- [A gateway that woke made its sinks lose and repeat changes](bug-woken-gateway-and-its-sinks.md)
 
 ### Fixed: security and quotas
 
@@ -575,9 +636,12 @@ These twelve explain most of the design. Read them in this order.
 - [Any client could keep a secured broker out of service](bug-strangers-complaints.md)
 - [Two bounds on hostile users made others wait](bug-waits-behind-others.md)
 - [`skewproof deploy` wrote units that depended on its own shell](bug-deploy-trusted-its-shell.md)
+- [A secured cluster's Kafka was open to its network](bug-open-kafka.md)
+- [A new user inherited a removed user's sequence numbers](bug-removed-users-numbers.md)
 
 ### Fixed: tests and documents
 
+- [A test of the staleness metric raced the limit on one row's work](bug-test-raced-a-row-limit.md)
 - [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
 - [Records were lost or changed on their way in](bug-changed-on-the-way-in.md)
 - [Four pages left out what a user must know](bug-false-instructions.md)

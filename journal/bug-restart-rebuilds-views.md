@@ -12,6 +12,7 @@ If the others cannot take the cells as they are, the worker exits at once, and b
 Room is judged once, as it begins to leave, because cells that are on their way count twice. Each other worker is charged an even share and one largest cell. Charging each with all the cells, as the eviction of a slow worker does, would have made a crash of every planned stop above half of the limit.
 
 **Result.** Without freezing, no view was rebuilt or suspended, no input was refused, and workers peaked at 120 MiB.
+With frozen rows, grids were at first still reshaped, once a hand-over had used up its minute. Since an expected worker outranks that wait, that case holds too. Each is one run.
 
 **Tests.** [`absences_tests.rs`](../crates/cluster/coordinator/src/absences_tests.rs), and `refused_input_cuts_short_the_wait_for_lost_workers_but_not_for_stopped_ones`. They fail if all cells are handed over, and if a stopped worker counts as lost.
 

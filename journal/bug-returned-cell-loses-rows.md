@@ -11,6 +11,6 @@ The code took the old cell for dead too, in which case the next recovery replace
 
 **Fix.** If a cell that is put back is on a member, the grid is marked as interrupted. The recovery keeps what it has loaded, and a resync follows. A flag in `Rules` leaves earlier logs' entries as they were.
 
-**Test.** `a_living_cell_that_a_recovery_falls_back_on_is_not_taken_for_resynced` in [`replicas.rs`](../crates/cluster/control/src/replicas.rs). It fails with the flag off.
+**Test.** `a_living_cell_that_a_recovery_falls_back_on_is_not_taken_for_resynced` in [`replicas.rs`](../crates/cluster/control/src/replicas.rs). It fails with the flag off. The tester's script then lost no row in fifteen rounds.
 
 **Cost.** One more resync after those three faults, and a field in format 28.

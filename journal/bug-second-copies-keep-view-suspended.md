@@ -6,8 +6,13 @@
 
 **Cause.** A view's size is known from its cells. Without any it counted as empty, so each attempt placed all the second copies, and overflowed.
 
-**Fix.** A view that has lost all its cells gets no second copy on a worker with a limit. They are added once it has been measured.
+**Fix, in part.** A view that has lost all its cells gets no second copy on a worker with a limit. They are added once it has been measured.
 
 **Test.** `a_view_that_has_lost_its_cells_is_not_taken_for_small` in [`space.rs`](../crates/cluster/coordinator/src/space.rs). It fails if such a view counts as empty.
 
 **Cost.** Such a view has one copy for a little longer.
+
+## What remains
+
+The reproduction still fails. The view is now built with one copy, but `even_out` adds the second copies in the same second, and they overflow as before.
+By reading, its workers have yet to report the new cells' sizes then, so it should wait for those reports.

@@ -16,3 +16,9 @@ Only the two `real_` ones use Debezium itself. The others write its events by ha
 | `odd_rows_change_a_table` | `__deleted` and `_deleted` accept different truths, and `{}` is a row of NULLs. |
 | `stream_counts_twice` | `is_held` goes by the topic's present `cleanup.policy`. |
 | `large_binary_keys_stall` | Not traced further than to keys above 2^24. |
+
+## Cures that are written, and not merged
+
+Commit 99ef32be, which is in the history but changes no file, has declarations at `CREATE`, reads that stop when a table is proved wrong, and cures for most of the scripts above. It has their tests, manual and journal pages.
+The connectors' Rust tests and most topic tests passed on it. Clippy refuses one long function, and the other crates' tests, the simulator and these scripts were not run. Its declarations will also refuse these scripts' `CREATE`.
+To use it, apply `git diff 32c88a6c 99ef32be`. Commit 008fc29c has an untried stop for views that an upgrade could not renew, which needs it.

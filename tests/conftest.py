@@ -26,6 +26,7 @@ SLOWEST = [
     "test_kafka_lagging_copies",
     "test_missing_workers",
     "test_moved_store",
+    "test_pages_through_faults",
     "test_random_queries",
     "test_shared_store",
     "test_suspended_views",

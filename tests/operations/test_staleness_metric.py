@@ -6,8 +6,8 @@ from urllib.request import urlopen
 
 from support.harness import Cluster, eventually, ndjson
 
-# A worker takes minutes to test this on a row whose text is not empty.
-COSTLY = "SELECT k FROM v WHERE repeat(s, 40000) LIKE '%' || repeat(s, 20000) || 'b'"
+# A worker takes milliseconds to test this on each row whose text is not empty. One row must stay far under the limit on its work.
+COSTLY = "SELECT k FROM v WHERE repeat(s, 4000) LIKE '%' || repeat(s, 2000) || 'b'"
 
 
 def metric(text: str, name: str) -> float:
@@ -32,6 +32,6 @@ def test_a_subscription_that_lags_behind_its_view_shows_on_every_gateway(tmp_pat
         with urlopen(f"{cluster.http_urls[0]}/v1/subscribe?{urlencode({'sql': COSTLY})}") as updates:
             assert updates.readline()
             eventually(lambda: figures()[1] > 0)
-            cluster.produce("t", "p", 0, ndjson({"k": k, "s": "a"} for k in range(100_000)))
+            cluster.produce("t", "p", 0, ndjson({"k": k, "s": "a"} for k in range(500)))
             eventually(only_subscribers_lag)
         eventually(lambda: figures()[1] == 0)
