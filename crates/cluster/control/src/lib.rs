@@ -29,6 +29,7 @@ mod commits;
 mod definitions;
 mod deployments;
 mod derived;
+mod distrust;
 mod entry;
 mod eras;
 mod format;
@@ -80,6 +81,7 @@ pub use commits::{Commit, Commits, Reads, StageId};
 pub use definitions::{Definition, Definitions, OUTDATED};
 pub use deployments::Deployments;
 pub use derived::DerivedRows;
+pub use distrust::Proof;
 pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
 };

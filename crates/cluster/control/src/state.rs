@@ -98,6 +98,9 @@ pub struct ControlState {
     pub commits: crate::Commits,
     /// Who has created which views.
     pub owners: Arc<Owners>,
+    /// Which relations have been proved wrong.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) proofs: crate::distrust::Proofs,
     /// Which views are read from shared views.
     pub(crate) sharing: Arc<Sharing>,
     /// The views that are kept for aggregates which are read again and again.
@@ -341,6 +344,10 @@ impl ControlState {
             }
             Command::Resume(report) => {
                 self.halted = self.halted.take().and_then(|halt| halt.without(report));
+                Ok(())
+            }
+            Command::Distrust(proof) => {
+                self.distrust(proof);
                 Ok(())
             }
             Command::Keep(new) => {

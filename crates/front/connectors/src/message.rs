@@ -66,6 +66,8 @@ pub struct Message {
     pub is_superseded: bool,
     /// What the rejects say about it, although it is applied.
     pub notice: Option<Cow<'static, str>>,
+    /// Why it [proves](crate::proofs) that its table is wrong, if it does.
+    pub proof: Option<&'static str>,
 }
 
 impl Message {
@@ -103,6 +105,7 @@ impl Message {
             has_moved: false,
             is_superseded: false,
             notice: None,
+            proof: None,
         }
     }
 

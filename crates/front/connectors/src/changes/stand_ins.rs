@@ -12,7 +12,7 @@ use super::schema::{Field, Fields, described};
 use super::values::{Writer, Written, is_number};
 
 const DEFAULT_OR_NULL: &str = "may stand for NULL, since it is the column's default; give Kafka's \
-    converter replace.null.with.default=false, and say defaults = 'exact'";
+    converter and any flattening replace.null.with.default=false, and say defaults = 'exact'";
 const TEXTS_OR_ROWS: &str = "may stand for an array of several dimensions, which Debezium cannot \
     send; if the source has none, say arrays = 'flat'";
 const UNIT_OF_ITS_TYPE: &str = "has the unit of its source column's type, which may be days, and \
@@ -20,7 +20,7 @@ const UNIT_OF_ITS_TYPE: &str = "has the unit of its source column's type, which 
     such column, as in epoch = 'a=ms, b=us'";
 const NULL_OR_NAN: &str = "this change is applied with NULL for a NUMERIC, as later ones may be, but \
     Debezium also sends that for NaN and the infinities; give it decimal.handling.mode=string and say \
-    decimals = 'digits' or, if the source has none, say nulls = 'exact'";
+    decimals = 'digits' or, if the source has none, say nan = 'never'";
 
 impl Changes {
     /// Fails if a value of a new row may not be its source's.
@@ -71,6 +71,7 @@ impl Changes {
             matches!(ty, Some(Type::Decimal { .. } | Type::Numeric)) && is_in_bytes(name)
         };
         let is_suspect = self.reader(event.writer).doubts_nulls()
+            && !self.topic().spelling.facts.has_no_nan
             && (event.row.iter()).any(|(name, json)| json.get() == "null" && may_be_nan(name))
             && event.is_of_postgresql();
         is_suspect.then_some(NULL_OR_NAN)
