@@ -13,8 +13,10 @@
 //! `cuts.rs` for versions, `membership.rs` and `routers.rs` for nodes, `controller.rs` for each view, and
 //! `checkpoints.rs`.
 
+mod absences;
 mod activation;
 mod announcements;
+mod backlog_ends;
 mod builds;
 mod catching_up;
 mod checkpoints;
@@ -70,6 +72,8 @@ mod stuck_sharing;
 mod survivors;
 mod suspects;
 mod twins;
+mod uncopied;
+mod unsharing;
 mod views;
 mod width;
 mod witnesses;
@@ -205,11 +209,14 @@ pub async fn run(
         snapshots: Snapshots::default(),
         has_input: Rc::default(),
     };
+    let ends = coordinator.decider.backlog_ends.clone();
+    let ends = ends.watch(lifter.clone(), coordinator.endpoint.node().clone());
     tokio::select! {
         biased;
         result = follower.run() => result,
         error = contradicted => Err(error.into()),
         never = coordinator.run(inbox) => match never {},
+        never = ends => match never {},
         never = lifter.lift_halt(mistaken_halt) => match never {},
     }
 }

@@ -10,7 +10,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Deployment, Member, Node, Version, WorkerId, timing};
+use skewproof_control::{
+    Build, ControlState, Deployment, Grid, Member, Node, Placement, Version, WorkerId, timing,
+};
 
 use crate::liveness::Liveness;
 use crate::probation::Probations;
@@ -111,6 +113,7 @@ impl SlowWorkers {
         let most_left = (paces.len() / PROCESSES_FOR_EACH_LEFT).max(1);
         let least_late = timing::SICK_WORKER_LATE_BY.max(liveness.excusable_delay());
         let found = straggler(paces, now - self.since, timing::with_grace(least_late));
+        let found = found.filter(|it| !is_burdened(state, &it.process));
         let earlier = self.doubted.take();
         self.doubted = found.map(|mut doubt| {
             if let Some(earlier) =
@@ -227,6 +230,29 @@ fn straggler<T>(
     })
 }
 
+/// Whether the process of `node` is filling a cell, or holds two of one view. A core that is fully used
+/// cannot show that as more work.
+fn is_burdened(state: &ControlState, node: &Node) -> bool {
+    let layout = &state.layout;
+    let is_own = |cell: &&Placement| {
+        (layout.workers.get(&cell.worker)).is_some_and(|it| it.node.process() == node.process())
+    };
+    let has_two = |grid: &Grid| {
+        let mut seen = BTreeSet::new();
+        !(grid.cells.iter().filter(is_own)).all(|cell| seen.insert(cell.worker))
+    };
+    let fills = |build: &Build| {
+        build
+            .grid
+            .cells
+            .iter()
+            .filter(is_own)
+            .any(|it| build.is_new(it))
+    };
+    layout.builds().any(|(_, build)| fills(build))
+        || (layout.views.values().filter_map(Deployment::serving)).any(has_two)
+}
+
 /// Whether the cells of the process of `node` can be rebuilt, and fit on the other workers.
 fn can_be_replaced(state: &ControlState, liveness: &Liveness, node: &Node) -> bool {
     let others = (state.layout.workers.values())
@@ -261,5 +287,63 @@ mod tests {
         );
         assert!(!is_sick([1.0, 0.3, 1.0], [0.1, 0.28, 0.9]), "all are busy");
         assert!(!is_sick([1.0, 0.1, 0.2], [0.6, 0.1, 0.2]), "all are late");
+    }
+
+    #[test]
+    fn a_worker_with_a_new_or_a_second_cell_is_not_judged() {
+        use skewproof_control::{DerivedRows, Entry, Lifecycle, Role, STORED};
+        let mut state = ControlState::default();
+        let definitions = [
+            "CREATE STREAM s (k INT)",
+            "CREATE MATERIALIZED VIEW v AS SELECT k FROM s",
+        ];
+        for (id, sql) in (0..).zip(definitions) {
+            let command = skewproof_define::command(&state, sql).expect("it is valid");
+            let entry = Entry::Command { id, command };
+            let bytes = STORED.encode(&entry);
+            state.apply(entry, &bytes);
+        }
+        let node = |id: WorkerId| Node {
+            name: id.to_string().into(),
+            incarnation: id,
+            role: Role::Worker,
+            address: id.to_string().into(),
+        };
+        let grid = |id, cells: [(u64, WorkerId); 3]| Grid {
+            id,
+            plan_id: 0,
+            plan: Default::default(),
+            cells: cells.map(|(id, worker)| Placement { id, worker }).into(),
+            twins: Default::default(),
+            born: 0,
+            from: 0,
+            until: 0,
+            has_baseline: true,
+            derived: DerivedRows::Complete,
+        };
+        let build = Build {
+            grid: grid(10, [(1, 0), (2, 0), (11, 2)]),
+            takeovers: None,
+            sources: Vec::new(),
+            time_micros: 0,
+        };
+        let view = state.catalog.view("v").expect("it exists").id;
+        let layout = std::sync::Arc::make_mut(&mut state.layout);
+        for id in 0..3 {
+            let member = Member {
+                node: node(id),
+                joined: 0,
+                draining: false,
+            };
+            layout.workers.insert(id, member);
+        }
+        layout.views.edit(view, |it| {
+            it.grids = vec![grid(0, [(1, 0), (2, 0), (3, 1)])];
+            it.lifecycle = Lifecycle::Migrating(build);
+        });
+        assert_eq!(
+            [0, 1, 2].map(|id| is_burdened(&state, &node(id))),
+            [true, false, true]
+        );
     }
 }

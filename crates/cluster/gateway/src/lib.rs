@@ -25,6 +25,7 @@ mod batches;
 mod connections;
 mod copies;
 mod credit;
+mod deciding;
 mod defining;
 mod distrust;
 mod dropping;
@@ -38,6 +39,7 @@ mod lag;
 mod lanes;
 mod markers;
 mod memory;
+mod outcomes;
 mod overload;
 mod pins;
 mod pools;
@@ -64,12 +66,12 @@ use futures::future::{BoxFuture, FutureExt};
 pub use ingest::{Posted, Submitted};
 pub use overload::Carried;
 use skewproof_control::{Command, ControlState, Version, timing};
-pub use skewproof_control::{Owner, Proof, Reads};
+pub use skewproof_control::{OUTCOME_UNKNOWN, Owner, Proof, Reads};
 use skewproof_follower::{Control, Follower};
 use skewproof_input::{Appender, Stamp};
 use skewproof_log::{Log, Topic};
 use skewproof_net::{Call, Endpoint, Incoming, Reply, Status, lock};
-use skewproof_query::{Catalog, PlainView, Row, Selection, SqlError, View};
+use skewproof_query::{Catalog, Row, Selection, SqlError, View};
 use skewproof_serve::{Backlogs, Pace, ReadError, Subscriber, Subscription, Unavailable};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep, timeout};
@@ -91,7 +93,7 @@ pub use crate::sinks::{Alert, Pairs, Receivers, SinkChange, SinkProgress, Undeli
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
-pub use crate::submission::{OUTCOME_UNKNOWN, Submission};
+pub use crate::submission::Submission;
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
 pub use crate::transaction::{
@@ -123,10 +125,14 @@ struct Shared {
     markers: MarkerQueue,
     /// The same for saved records. It may be the same queue.
     confirmations: MarkerQueue,
-    /// The writes that their commits no longer wait for.
-    abandoned: transaction::Writes,
-    /// Those of all commits, until they are in the log or void.
-    appending: transaction::Writes,
+    /// Takes the commits that have only records, and are ready to be decided.
+    undecided: mpsc::UnboundedSender<deciding::Share>,
+    /// Takes the numbers of the announcements that statements have waited for long enough.
+    overdue: mpsc::UnboundedSender<Vec<u64>>,
+    /// The decided stages that a reader has given up waiting for.
+    stuck_stages: Mutex<Vec<skewproof_control::StageId>>,
+    /// The commits whose stages have yet to be appended.
+    appending: transaction::Line,
     /// The newest version that this gateway knows, and when it learnt of it.
     newest: Mutex<(Version, Instant)>,
     /// The same for the newest version that every worker has received.
@@ -221,6 +227,8 @@ impl Client {
         let pins = Pins::new(endpoint.clone(), control.clone());
         let (polls, poll_tasks) = Polls::new();
         let pools = Pools::new();
+        let (undecided, commits) = mpsc::unbounded_channel();
+        let (overdue, announcements) = mpsc::unbounded_channel();
         let shared = Shared {
             endpoint,
             control,
@@ -242,14 +250,18 @@ impl Client {
             crowds: lanes::Crowds::default(),
             topic_check: OnceLock::new(),
             find_owner: OnceLock::new(),
-            abandoned: transaction::Writes::default(),
-            appending: transaction::Writes::default(),
+            undecided,
+            overdue,
+            stuck_stages: Mutex::default(),
+            appending: transaction::Line::default(),
         };
         let client = Self(Arc::new(shared));
         let tasks = [
             client.clone().listen(follower, inbox).boxed(),
             marking.map(|_| Ok(())).boxed(),
             client.clone().log_batches().map(Ok).boxed(),
+            client.clone().decide_commits(commits).map(Ok).boxed(),
+            client.clone().make_void(announcements).map(Ok).boxed(),
             client.clone().renew_views().map(Ok).boxed(),
             client.0.backlog.clone().forget_garbled().map(Ok).boxed(),
             client.0.pins.clone().log_if_unheard().map(Ok).boxed(),
@@ -294,9 +306,11 @@ impl Client {
         }
     }
 
-    /// The control state, at least as new as when this was called.
+    /// The control state, at least as new as when this was called. No definition that had been given up by
+    /// then takes effect later.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
         let (state, _) = self.after_marker(Need::Read, Instant::now()).await?;
+        let state = self.after_announcements(state, |it| it.defines).await?;
         Ok(self.after_any_fall(state).await)
     }
 
@@ -380,8 +394,9 @@ impl Client {
 
     /// Holds the newest version of every view, or the next if some of them skip that.
     pub async fn snapshot(&self) -> Result<Snapshot, SqlError> {
-        self.fresh_state().await?;
-        self.pin_current(|_| Pinned::Everything).await
+        let awaited = self.await_all_commits(self.fresh_state().await?).await?;
+        let snapshot = self.pin_current(|_| Pinned::Everything).await?;
+        Ok(snapshot.without_relations_of(awaited))
     }
 
     /// A version of what `choose` finds that is no older than the newest which this gateway knows.
@@ -413,17 +428,8 @@ impl Client {
         Snapshot {
             client: self.clone(),
             pin: Arc::new(self.0.pins.pin_newest(choose)),
+            in_doubt: Vec::new(),
         }
-    }
-
-    /// Such a version of the view that `read` asks about, or of the one that has replaced it.
-    async fn pin_for(&self, read: Read<'_>) -> Result<Snapshot, SqlError> {
-        let view = &read.rows().view;
-        self.pin_current(|state| {
-            let view = state.catalog.successor(view).map_or(view.id, |it| it.id);
-            Pinned::View(remote::Provider::of(state, view).view)
-        })
-        .await
     }
 
     /// The memory that its users share.
@@ -438,18 +444,29 @@ impl Client {
 
     /// Reads at the newest version or, if a fault ends that one, at a later one.
     pub async fn read(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
-        self.fresh_state().await?;
-        (self.unless_lagging(&read.rows().view, self.read_newest(read))).await
+        (self.after_commits(self.fresh_state().await?, &read.rows().view)).await?;
+        (self.unless_lagging(&read.rows().view, self.read_newest(read, None))).await
     }
 
-    /// The caller has read back a marker.
-    async fn read_newest(&self, read: Read<'_>) -> Result<Fetched, SqlError> {
+    /// The caller has read back a marker. If it says that `read` was `bound` there, this fails rather than read
+    /// under other names.
+    async fn read_newest(
+        &self,
+        read: Read<'_>,
+        bound: Option<&Marker>,
+    ) -> Result<Fetched, SqlError> {
         let deadline = Instant::now() + timing::READ_DEADLINE;
         // A read that outlasts so many versions for want of memory would outlast the next too.
         const MAX_VERSIONS_GIVEN_UP: u32 = 3;
         let (mut backoff, mut given_up) = (Backoff::default(), 0);
         loop {
             let snapshot = self.pin_for(read).await?;
+            if bound.is_some_and(|it| !it.holds_in(&snapshot.pin.state.catalog, &read.rows().view))
+            {
+                return Err(unavailable(
+                    "a name has changed since the statement was bound",
+                ));
+            }
             match snapshot.try_read(read).await {
                 Ok(rows) => return Ok(rows),
                 Err(ReadError::Sql(error)) => return Err(error),
@@ -476,28 +493,8 @@ impl Client {
         selection: Selection,
         user: &str,
     ) -> Result<Subscription, SqlError> {
-        Ok(self
-            .marker()
-            .await?
-            .subscribe(selection, user, &Pace::default()))
-    }
-
-    /// Has `subscription` end once one of the plain views that were written out in it is dropped or replaced.
-    /// This gateway has applied that definition before it publishes any later version.
-    pub fn tie_to(&self, subscription: Subscription, views: Vec<Arc<PlainView>>) -> Subscription {
-        if views.is_empty() {
-            return subscription;
-        }
-        let control = self.0.control.clone();
-        subscription.only_while(move || {
-            let state = control.state();
-            let is_gone =
-                |view: &&Arc<PlainView>| state.catalog.plain_views().all(|it| it.id != view.id);
-            views.iter().find(is_gone).map_or(Ok(()), |view| {
-                let why = format!("view \"{}\" has been dropped or replaced", view.name);
-                Err(SqlError::new("42P01", why))
-            })
-        })
+        let marker = self.marker().await?;
+        (marker.subscribe(selection, Vec::new(), user, &Pace::default())).await
     }
 
     /// The rows of `skewproof.producers` now, and then their changes.

@@ -7,13 +7,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use skewproof_checkpoint::Extent;
-use skewproof_control::Build;
+use skewproof_control::{Build, CellId};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{MovedKeys, Program, join_graph};
 
 use crate::checkpoint::attacher::Assembly;
 use crate::checkpoint::reading::Fetch;
 use crate::checkpoint::restorer::{Owned, Recipients, text};
+use crate::shelf::Trial;
 use crate::{Manifest, Restorer, WorkerShelf};
 
 /// What a build's other sources must know of the cells that it attaches.
@@ -23,11 +24,15 @@ pub struct Attached {
     pub(super) manifest: Extent,
     /// The build's other new cells.
     others: Vec<CellIndex>,
+    /// Those of all its cells.
+    pub(super) ids: Vec<CellId>,
     pub(super) plan: Arc<Plan>,
     pub(super) time_micros: i64,
     /// Otherwise the old cells go on serving until the build ends.
     pub(super) is_recovery: bool,
     pub(super) shelf: Arc<WorkerShelf>,
+    /// For the segments that one source opens.
+    pub(super) trial: Trial,
 }
 
 impl Attached {
@@ -39,10 +44,12 @@ impl Attached {
             manifest: build.attached().next()?.1,
             others: Vec::from_iter(new.map(|it| it.0).filter(|it| !cells.contains(it))),
             cells,
+            ids: build.grid.cells.iter().map(|it| it.id).collect(),
             plan: build.grid.plan.clone(),
             time_micros: build.time_micros,
             is_recovery: build.takeovers.is_some(),
             shelf: shelf.clone(),
+            trial: Trial::default(),
         })
     }
 
