@@ -14,7 +14,7 @@ Suspicion stops nothing, because people read these tables during incidents.
 | A version that starts again | Declare. | Debezium's repeats look the same once a copier has restarted. |
 | Deferrable key | Declare. Stop if a deletion shows the newer row's values, and not an older one's. | Equal rows, as in a shift of keys, would stop healthy tables if only the table's row were compared. |
 | Moved key | Declare. Stop if `'fixed'` proves false and only producers' clocks decide. | Stopping at each move hits healthy backlogs. |
-| A partition that was visibly rewritten | Stop. | Either guess at what is new can be wrong. |
+| A partition that was visibly rewritten | Stop. | Either guess at what is new can be wrong. But deleted messages that come back with old timestamps only get a notice: stopping there failed a test of a plain crash of the brokers. |
 | Changes dropped before they were copied | Stop a table, unless its topic is compacted. | A stream's loss is bounded by the offsets that the rejects name, and stopping its views would blind people after every long outage. |
 
 **Details.**

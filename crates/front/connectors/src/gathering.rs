@@ -96,15 +96,16 @@ impl Gathering {
                 it.stretch.history.doubt_previous();
             }
             let read = |place| {
-                let mut read = match &mut self.sequence {
-                    None if let Some(why) = &fetched.fault => {
-                        Message::bad(place, fetched.millis, why.clone())
-                            .made_from(fetched.raw().value)
-                    }
-                    None => Message::new(place, fetched.millis, fetched.raw().value)
-                        .into_records(stream, &self.records),
-                    Some(sequence) => sequence.read(place, &fetched)?,
-                };
+                let mut read =
+                    match &mut self.sequence {
+                        None if let Some(why) = &fetched.fault => {
+                            Message::bad(place, fetched.millis, why.clone())
+                                .made_from(fetched.raw().value)
+                        }
+                        None => Message::new(place, fetched.millis, fetched.raw().value)
+                            .into_records(stream, &self.records, fetched.raw().schema),
+                        Some(sequence) => sequence.read(place, &fetched)?,
+                    };
                 read.half = Half::of(fetched.raw()).filter(|_| stream.table.is_some());
                 if let Some(half) = read.half.filter(|it| !unpaired.remove(&it.place)) {
                     unpaired.insert(half.place);

@@ -86,7 +86,7 @@ impl Verdict {
 pub enum Doubt {
     /// The partition's history has visibly changed, and any guess at how may be wrong.
     Rewritten(&'static str),
-    /// The guess is wrong only if the topic's settings were changed and changed back unseen.
+    /// An ordinary fault or a restore explains what is seen, and only a rare coincidence makes that guess wrong.
     Unlikely(&'static str),
 }
 
@@ -304,7 +304,7 @@ impl History {
             // A restored partition could have such a message too, but it would be written later.
             let is_old = |it: Fingerprint| (1..=copied.latest_millis).contains(&it.millis);
             if is_old(message) && is_old(survivor) {
-                self.doubt = Some(Doubt::Rewritten(
+                self.doubt = Some(Doubt::Unlikely(
                     "deleted messages have come back from this offset on, and are passed over; \
                      if the partition was restored instead, they are missed",
                 ));

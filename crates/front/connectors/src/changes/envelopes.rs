@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
-use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
+use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table, Type, Value};
 
 use super::paths::{self, by_columns};
 use super::values::Writer;
@@ -151,7 +151,7 @@ impl<'a> Event<'a> {
             _ => Writer::Either,
         };
         // Beside Debezium's own marks, `_deleted` is a column of the source.
-        let is_deletion = json(FLATTENED_DELETION).trim_matches('"') == "true"
+        let is_deletion = is_true(json(FLATTENED_DELETION))
             || (json(DELETED) == "true" && !is_marked.contains(&true));
         let op = match writer {
             _ if is_deletion => Op::Delete,
@@ -178,6 +178,10 @@ impl<'a> Event<'a> {
 
     pub fn source(&self) -> Object<'a> {
         (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
+    }
+
+    pub fn is_flattened(&self) -> bool {
+        self.row.contains_key(FLATTENED_OP)
     }
 
     /// Whether it says what was done, as a flattened row does only with `__op`.
@@ -297,6 +301,11 @@ fn is_truncation(value: &Object, table: &Table) -> bool {
     value.get("op").is_some_and(|it| it.get() == "\"t\"")
         && value.contains_key("source")
         && !is_column(table, "op")
+}
+
+fn is_true(json: &str) -> bool {
+    let parsed = || Value::parse(json.trim_matches('"'), Type::Boolean);
+    !json.is_empty() && parsed().is_ok_and(|it| it == Value::Boolean(true))
 }
 
 fn op_in(fields: &Object, name: &str) -> Result<Option<Op>, String> {

@@ -55,12 +55,15 @@ const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, and no deletion
 type Values<'a> = Vec<Option<Cow<'a, str>>>;
 
 /// A message as the topic has it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Raw<'a> {
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     /// Whether it has one of the [`KEY_UPDATE_HEADERS`].
     pub updates_key: bool,
+    /// These two are its [hints](crate::registered::Hints).
+    pub schema: Option<&'a str>,
+    pub hides_nulls: bool,
 }
 
 /// What a message does to a table.
@@ -157,7 +160,8 @@ impl Changes {
         });
         // Headers can be lost on the way, but both parts of the update also have one LSN.
         let is_first_part = |it: Deletion| {
-            it.lsn.as_deref() == event.source_field("lsn")
+            it.lsn.is_some()
+                && it.lsn.as_deref() == event.source_field("lsn")
                 && it.row_key != event.key_json(self.table())
         };
         let updates_key =
@@ -166,6 +170,10 @@ impl Changes {
             true => format!("a row is missing under its new key: {why}"),
             false => why,
         };
+        if raw.hides_nulls && event.op != Op::Delete {
+            self.check_for_hidden_nulls(&event)
+                .map_err(with_its_effect)?;
+        }
         let step = event.step();
         Ok(Some(Change {
             source_time: event.source_time(),
@@ -176,7 +184,7 @@ impl Changes {
             adds_row: event.adds_row(),
             may_share_key: step.is_none() && event.may_have_deferrable_keys(),
             ..self
-                .read(&event, schema, raw.key, updates_key)
+                .read(&event, schema.or(raw.schema), raw.key, updates_key)
                 .map_err(with_its_effect)?
         }))
     }
@@ -250,12 +258,17 @@ impl Changes {
             if is_deletion && doubts.identity.is_none() {
                 doubts.identity = self.wider_identity(key);
             }
+        } else {
+            doubts.identity = self.identity_without_key(event);
         }
         let (mut old_row, mut leaving_row) = (Vec::new(), Vec::new());
         if is_deletion && event.writer == Writer::Debezium {
             let is_whole;
             (leaving_row, is_whole) = self.old_row(event, &fields);
             old_row.extend(leaving_row.iter().filter(|_| is_whole).cloned());
+        }
+        if is_deletion && doubts.identity.is_none() {
+            doubts.identity = self.identity_under_blank_key(event, &fields, &values, &leaving_row);
         }
         if updates_key && event.is_of_postgresql() {
             doubts.old_row.clone_from(&old_row);

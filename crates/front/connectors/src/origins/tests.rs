@@ -148,6 +148,7 @@ impl World {
                 key,
                 value,
                 updates_key: it.value.as_ref().is_some_and(|it| it.contains("txId")),
+                ..Raw::default()
             };
             let fetched = Fetched::made_up(it.partition, it.message, raw);
             if it.message.offset < stretch.start() {

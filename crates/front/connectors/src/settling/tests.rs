@@ -224,6 +224,7 @@ impl Cluster {
                 key: None,
                 value: Some(it.value.as_bytes()),
                 updates_key: it.value.contains("txId"),
+                ..Raw::default()
             };
             let read = |place| {
                 let fetched = Fetched::made_up(it.partition, it.message, raw);

@@ -40,3 +40,34 @@ fn a_flattened_row_with_an_lsn_may_have_an_array_of_several_dimensions() {
     cluster.copy();
     assert_eq!(cluster.count_rejects("several dimensions"), 1);
 }
+
+#[test]
+fn a_deletion_whose_key_is_made_up_spares_the_row_that_has_that_key() {
+    for (before, is_deleted) in [(8, false), (7, true), (0, true)] {
+        let mut cluster = Cluster::new(ORDERED);
+        cluster.send(0, "c", r#""id": 0, "n": 7"#);
+        cluster.send(0, "d", &format!(r#""id": 0, "n": {before}"#));
+        cluster.copy();
+        assert_eq!(cluster.value(0, "id").is_none(), is_deleted, "{before}");
+    }
+}
+
+#[test]
+fn a_flattened_update_without_a_key_must_find_its_row() {
+    let mut cluster = Cluster::new(ORDERED);
+    for (op, id) in [("c", 1), ("u", 1), ("u", 2)] {
+        cluster.write(0, format!(r#"{{"id": {id}, "__op": "{op}"}}"#));
+    }
+    cluster.copy();
+    assert_eq!((cluster.value(2, "id"), cluster.rejects.len()), (None, 1));
+}
+
+#[test]
+fn any_spelling_of_true_marks_a_deletion() {
+    for flag in ["true", "1", "\"True\""] {
+        let mut cluster = Cluster::new(ORDERED);
+        cluster.write(0, format!(r#"{{"id": 1, "__deleted": {flag}}}"#));
+        cluster.copy();
+        assert_eq!(cluster.value(1, "id"), None, "{flag}");
+    }
+}
