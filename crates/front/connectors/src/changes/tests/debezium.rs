@@ -135,7 +135,7 @@ fn a_null_in_an_update_of_a_key_is_doubted_only_if_its_source_may_leave_arrays_o
         let message = message(Form::Event, connector, Json::Null, None);
         let raw = Raw {
             updates_key: true,
-            ..Raw::default()..raw(None, Some(&message))
+            ..raw(None, Some(&message))
         };
         changes.read_after(raw, &mut None).is_ok()
     };
