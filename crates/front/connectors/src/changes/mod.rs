@@ -160,8 +160,7 @@ impl Changes {
         });
         // Headers can be lost on the way, but both parts of the update also have one LSN.
         let is_first_part = |it: Deletion| {
-            it.lsn.is_some()
-                && it.lsn.as_deref() == event.source_field("lsn")
+            it.lsn.as_deref() == event.source_field("lsn")
                 && it.row_key != event.key_json(self.table())
         };
         let updates_key =

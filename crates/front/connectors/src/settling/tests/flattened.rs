@@ -24,7 +24,7 @@ fn the_halves_of_a_keys_update_are_paired_by_any_place_in_the_sources_log() {
 #[test]
 fn a_sources_own_column_deletes_no_row() {
     let mut cluster = Cluster::new(ORDERED);
-    cluster.write(0, r#"{"id": 1, "_deleted": true, "__op": "u"}"#.into());
+    cluster.write(0, r#"{"id": 1, "_deleted": true, "__op": "c"}"#.into());
     cluster.copy();
     assert_eq!(cluster.value(1, "id"), Some(Value::Int(1)));
 }
