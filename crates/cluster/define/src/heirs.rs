@@ -90,7 +90,7 @@ pub(crate) fn choose(state: &ControlState, next: &mut Catalog) -> Option<Success
     })
 }
 
-fn is_rebuildable(state: &ControlState, catalog: &Catalog, view: ViewId) -> bool {
+pub(crate) fn is_rebuildable(state: &ControlState, catalog: &Catalog, view: ViewId) -> bool {
     (catalog.family_of(view).iter()).all(|it| state.check_rebuildable(it).is_ok())
 }
 

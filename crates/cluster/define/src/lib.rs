@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, OnError, Replacement, SqlError, Stream, within_effort};
-use skewproof_sql::{Refinement, renewing_text, why_outdated};
+use skewproof_sql::{Refinement, has_earlier_plan, renewing_text, why_outdated};
 
 use heirs::Succession;
 pub use kept::{keeping, may_keep};
@@ -174,6 +174,15 @@ pub fn renewal(state: &ControlState, view: u64) -> Result<Option<(Definition, u6
     };
     let (definition, defined) = compile(state, Author::default(), &renewing_text(catalog, view)?)?;
     Ok(defined.replacement.map(|id| (definition, id)))
+}
+
+/// Whether the view with this id has a plan that was mended since, and can never be computed again from the log.
+pub fn is_beyond_renewal(state: &ControlState, view: u64) -> bool {
+    let catalog = &state.catalog;
+    !heirs::is_rebuildable(state, catalog, view)
+        && catalog
+            .views()
+            .any(|it| it.id == view && has_earlier_plan(catalog, it))
 }
 
 /// The command for an administrator's `sql`, with no premise.
