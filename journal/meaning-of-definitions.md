@@ -27,6 +27,9 @@ An `ALTER` leaves a text alone if it has the same meaning and compiles to the sa
 Two things followed. A file that only respells a view is not deployed, but a reader's `*` can keep its source from changing. So `apply` does respell the readers of a view that it is stuck on.
 And the randomized test found that `RENAME TO` gave the relation inside a pin an alias, after which it was no longer known for a pin, and the next `ALTER` pinned it again.
 
+A first version told the clock's functions apart by having their stand-ins return their names. A read folds those, so a plain view with `now() - INTERVAL '1 hour'` could no longer be created, as a tester (a model) found.
+They return NULL again, and `apply` compares by its text a plain view that can only be bound as a read.
+
 **The tests.** [`test_drawn_alterations.py`](../tests/views/test_drawn_alterations.py) draws `ALTER`s beside PostgreSQL, and rebuilds a second cluster from the dump. [`test_unedited_files.py`](../tests/views/test_unedited_files.py) has small real edits.
 
 **The cost.** An `ALTER` binds and compiles each reader two to four times. A dump's pin that is edited back to a bare `*` cannot be told from the untouched file, so it is not deployed.

@@ -48,8 +48,15 @@ def test_a_small_edit_is_deployed(cluster: Cluster, kind: str, query: str, old: 
 def test_a_plain_view_tells_the_functions_of_a_read_apart(cluster: Cluster) -> None:
     view = "CREATE VIEW clock AS SELECT current_version() AS v, {} AS at"
     cluster.sql(view.format("localtimestamp"))
-    assert needed(cluster, view.format("LOCALTIMESTAMP")) == []
+    assert needed(cluster, view.format("localtimestamp /* as it was */")) == []
     assert len(needed(cluster, view.format("current_version_time()"))) == 1
+
+
+def test_a_plain_view_may_compute_with_the_clock(cluster: Cluster) -> None:
+    view = "CREATE VIEW recent AS SELECT k FROM s WHERE at > now() - INTERVAL '{}'"
+    cluster.sql(view.format("1 hour"))
+    assert needed(cluster, view.format("60 minutes")) == []
+    assert len(needed(cluster, view.format("2 hours"))) == 1
 
 
 def test_a_new_column_reaches_a_view_whose_file_asks_for_it(cluster: Cluster) -> None:

@@ -203,8 +203,7 @@ impl<'a> Writer<'a> {
             self.known.insert(*id, Expr::Column(line, arg.ty()));
         }
         match &column.kind {
-            // See `Names::functions`.
-            Computation::Call(name) => format!("call {:?}", name.0(&[])),
+            Computation::Call(_) => "call".into(),
             Computation::Subquery(plan, quantifier) => {
                 let rows = self.rows(plan);
                 let kind = match quantifier {

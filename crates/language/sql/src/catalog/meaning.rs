@@ -23,6 +23,8 @@ pub(super) struct Meaning {
     pub columns: Vec<Column>,
     /// How they are computed, and the ids of the plain views that are used for that.
     pub rows: (String, BTreeSet<u64>),
+    /// Otherwise it was bound as a read, with NULL for the clock, so different texts may seem alike.
+    pub is_exact: bool,
 }
 
 impl Meaning {
@@ -41,6 +43,7 @@ impl Meaning {
             let rows = fingerprint(catalog, (&read.plan, &read.computed), &read.outputs);
             Ok((read.columns, rows))
         };
+        let is_exact = as_view.is_ok();
         let (mut columns, rows): (Vec<_>, _) = as_view.or_else(|_| apart(as_read))?;
         name_columns(&mut columns, text.column_names.clone())?;
         let used = names.into_used();
@@ -48,7 +51,11 @@ impl Meaning {
             .iter()
             .filter_map(|it| Some(catalog.plain_view(it)?.id));
         let rows = (rows, plain.collect());
-        Ok(Self { columns, rows })
+        Ok(Self {
+            columns,
+            rows,
+            is_exact,
+        })
     }
 }
 

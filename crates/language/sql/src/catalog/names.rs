@@ -45,12 +45,10 @@ impl Environment for Names<'_> {
             "current_version" => Type::BigInt,
             _ => return Ok(Vec::new()),
         };
-        // Nothing is run, so the body only tells the function from the others.
-        let name = Value::Text(name.into());
         Ok(vec![HostFunction {
             takes: Vec::new(),
             returns,
-            body: FunctionBody(Arc::new(move |_| Ok(name.clone()))),
+            body: FunctionBody(Arc::new(|_| Ok(Value::Null))),
         }])
     }
 }

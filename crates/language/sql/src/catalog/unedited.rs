@@ -34,7 +34,7 @@ pub(super) fn likeness(
     if stored.column_names == file.column_names && stored.query == file.query {
         return Likeness::Unedited;
     }
-    let Ok(meant) = Meaning::of(catalog, stored) else {
+    let Ok(meant @ Meaning { is_exact: true, .. }) = Meaning::of(catalog, stored) else {
         return Likeness::Edited;
     };
     let compiled = plans(catalog, &stored.query);
@@ -65,7 +65,9 @@ pub(super) fn likeness(
     let is_unedited = !pins.widths.is_empty()
         && unnamed_uses(&file.query) <= unnamed_uses(&stored.query)
         && Meaning::of(catalog, &narrowed).is_ok_and(|it| {
-            it.rows == meant.rows && meant.columns.iter().zip(&it.columns).all(is_same)
+            it.is_exact
+                && it.rows == meant.rows
+                && meant.columns.iter().zip(&it.columns).all(is_same)
         })
         && plans(catalog, &narrowed.query) == compiled;
     match is_unedited {
