@@ -33,3 +33,8 @@ They return NULL again, and `apply` compares by its text a plain view that can o
 **The tests.** [`test_drawn_alterations.py`](../tests/views/test_drawn_alterations.py) draws `ALTER`s beside PostgreSQL, and rebuilds a second cluster from the dump. [`test_unedited_files.py`](../tests/views/test_unedited_files.py) has small real edits.
 
 **The cost.** An `ALTER` binds and compiles each reader two to four times. A dump's pin that is edited back to a bare `*` cannot be told from the untouched file, so it is not deployed.
+
+**What remains.** A tester (a model) found both, and [`test_known_issues_applying.py`](../tests/known_issues/test_known_issues_applying.py) shows them.
+
+- An edit from `*` to the same columns is deployed only if the same run is stuck on that view's source. So a source in another folder cannot gain a column. 0.2.0 deployed it. A text with fewer `*` than the stored one should be replaced, under the view's present options.
+- After `RENAME TO`, a stale file still moves its view to a new stream of the old name, if another run created that, or if the files define both. The likely cure is to refuse any replacement by `apply` that gives up a trimmed stream.
