@@ -33,8 +33,8 @@ class Pooler(Relay):
     def carry(self, source: socket.socket, sink: socket.socket) -> None:
         with suppress(OSError):
             while data := source.recv(1 << 16):
-                if data != b"X\0\0\0\4":
-                    sink.sendall(data)
+                # The client's goodbye can come in one piece with its last statement.
+                sink.sendall(data.removesuffix(b"X\0\0\0\4"))
         self.released.wait()
 
 
