@@ -576,6 +576,7 @@ These twelve explain most of the design. Read them in this order.
 - [A copy of the log deleted the original's checkpoints](bug-shared-store.md)
 - [A broker waits 30 s for a controller that has fallen silent](bug-silent-controller.md)
 - [With one node down and another's disk slow, no controller stayed in office](bug-slow-controller.md)
+- [With one node down, the survivor with the slow disk stayed the active controller](bug-slow-active-controller.md)
 - [Two last leaders waited for each other, and the way out could lose records](bug-two-last-leaders.md)
 - [Settings weakened on a running log lost records](bug-weakened-topics.md)
 

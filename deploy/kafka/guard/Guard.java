@@ -168,7 +168,9 @@ public final class Guard {
         roundTrips.forEach((id, trips) -> startDaemon(trips::measure, "skewproof-round-trips-" + id));
         startDaemon(new SlowNode(self, others, peers, node)::watch, "skewproof-slow-node");
         if (voters.contains(self)) {
-            startDaemon(new Patience(others.stream().filter(voters::contains).toList(), peers, slowDisk)::watch, "skewproof-patience");
+            List<Integer> controllers = others.stream().filter(voters::contains).toList();
+            startDaemon(new Patience(controllers, peers, slowDisk)::watch, "skewproof-patience");
+            startDaemon(new SlowController(self, controllers, peers, slowDisk, node)::watch, "skewproof-slow-controller");
         }
         startDaemon(scrubber::run, "skewproof-scrubber");
         node.awaitShutdown();

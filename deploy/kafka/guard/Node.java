@@ -213,6 +213,11 @@ final class Node {
                 current ? summarise(image) : null);
     }
 
+    /** Has this node's controller give up its office, if it still holds the one of that epoch. */
+    void resign(int epoch) {
+        controller.get().sharedServer().raftManager().client().resign(epoch);
+    }
+
     private static Report.Metadata summarise(MetadataImage image) {
         List<Report.Leaderless> leaderless = new ArrayList<>();
         int catchingUp = 0;

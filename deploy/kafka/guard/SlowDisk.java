@@ -51,7 +51,11 @@ final class SlowDisk {
     private record Trial(long endedAt, long nanos) {}
 
     /** The shortest and the median time of a node's recent fsyncs. */
-    record Times(long shortestNanos, long medianNanos) {}
+    record Times(long shortestNanos, long medianNanos) {
+        boolean isFarSlowerThan(Times other) {
+            return shortestNanos >= SLOW.toNanos() && other.medianNanos * RATIO <= shortestNanos;
+        }
+    }
 
     SlowDisk(Disk disk, List<Integer> others, Peers peers, Node node) {
         this.file = disk.dir().resolve("skewproof-fsync-trial");
@@ -108,20 +112,20 @@ final class SlowDisk {
         // The first trials, which also create the file, are too few to judge by.
         LockSupport.parkNanos(WINDOW.toNanos());
         for (boolean isAside = false; ; LockSupport.parkNanos(PAUSE.toNanos())) {
-            long own = times().shortestNanos();
+            Times own = times();
             long sinceSlow = System.nanoTime() - slowAt;
-            if (!isAside && own < SLOW.toNanos()) {
+            if (!isAside && own.shortestNanos() < SLOW.toNanos()) {
                 continue;
             }
             List<Times> serving = others.stream().map(peers::diskTimes).flatMap(Optional::stream).toList();
-            boolean isSlow = own >= SLOW.toNanos()
-                    && serving.stream().filter(other -> other.medianNanos() * RATIO <= own).count() >= 2;
+            boolean isSlow = serving.stream().filter(own::isFarSlowerThan).count() >= 2;
             boolean isSpare = serving.size() >= 2 && node.othersAreInSync();
             if (!isAside && isSlow && isSpare) {
                 probation = sinceSlow < probation + MAX_PROBATION.toNanos()
                         ? Math.min(2 * probation, MAX_PROBATION.toNanos())
                         : FIRST_PROBATION.toNanos();
-                LOG.warn("An fsync takes {} ms here, so this broker stands aside until its disk is faster", own / 1_000_000);
+                LOG.warn("An fsync takes {} ms here, so this broker stands aside until its disk is faster",
+                        own.shortestNanos() / 1_000_000);
                 node.standAside(REASON);
                 isAside = true;
             } else if (isAside && (!isSpare || (!isSlow && sinceSlow > probation))) {
