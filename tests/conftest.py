@@ -3,6 +3,7 @@
 import os
 import signal
 import zlib
+from pathlib import Path
 
 import pytest
 
@@ -13,6 +14,7 @@ from support.harness import ROOT, Cluster, Kafka
 from support.pacing import await_spare_cores
 
 IS_PARALLEL = int(os.environ.get("PYTEST_XDIST_WORKER_COUNT", 1)) > 1
+PACED_MODULE = pytest.StashKey[Path]()
 SHARES_OF_SEEDS = 3
 FAULTLESS = {ROOT / "tests" / line for line in (ROOT / "tests/faultless.txt").read_text().splitlines()[1:]}
 GRACE_SECONDS = 20
@@ -53,10 +55,13 @@ def place_in_a_parallel_run(item):
     return item.path.stem not in SLOWEST, zlib.crc32(item.path.name.encode())
 
 
-@pytest.fixture(scope="module", autouse=True)
-def spare_cores(tmp_path_factory):
-    if IS_PARALLEL:
-        await_spare_cores(tmp_path_factory.getbasetemp().parent / "pacing.lock")
+@pytest.hookimpl(wrapper=True, tryfirst=True)
+def pytest_runtest_protocol(item):
+    """A module waits for spare cores before its first test's timeout begins, which a fixture could not."""
+    if IS_PARALLEL and item.config.stash.get(PACED_MODULE, None) != item.path:
+        item.config.stash[PACED_MODULE] = item.path
+        await_spare_cores(Path(item.config.getoption("basetemp")).parent / "pacing.lock")
+    return (yield)
 
 
 @pytest.fixture(scope="module", autouse=True)

@@ -8,6 +8,7 @@ import fcntl
 import os
 import time
 from pathlib import Path
+from typing import IO
 
 BUSIEST_SHARE = 0.7
 SAMPLE_SECONDS = 0.5
@@ -24,14 +25,23 @@ def ticks() -> tuple[int, int]:
     return whole - sum(nice + idle + waiting for _, nice, _, idle, waiting, *_ in times), whole
 
 
+def has_turn(lock: IO[str]) -> bool:
+    """The kernel's own queue for a lock has no deadline, and is not fair."""
+    try:
+        fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
 def await_spare_cores(lock: Path) -> None:
     """Callers take turns at `lock`, so that they do not all start at the same lull."""
     deadline = time.monotonic() + LONGEST_WAIT_SECONDS
     with open(lock, "w") as turn:
-        fcntl.flock(turn, fcntl.LOCK_EX)
         while time.monotonic() < deadline:
+            is_next = has_turn(turn)
             busy_before, whole_before = ticks()
-            time.sleep(SAMPLE_SECONDS)
+            time.sleep(SAMPLE_SECONDS if is_next else SAMPLE_SECONDS / 10)
             busy, whole = ticks()
-            if busy - busy_before <= BUSIEST_SHARE * (whole - whole_before):
+            if is_next and busy - busy_before <= BUSIEST_SHARE * (whole - whole_before):
                 return
