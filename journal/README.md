@@ -290,7 +290,6 @@ These twelve explain most of the design. Read them in this order.
 
 [Known issues](../docs/known-issues.md) says what is left of each.
 
-- [A module's wait for cores used up its first test's time](bug-pacing-ate-a-timeout.md)
 - [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
 - [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
@@ -643,6 +642,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: tests and documents
 
+- [A module's wait for cores used up its first test's time](bug-pacing-ate-a-timeout.md)
 - [A test of the staleness metric raced the limit on one row's work](bug-test-raced-a-row-limit.md)
 - [The documents misled about a source's `TRUNCATE`](bug-captured-truncation.md)
 - [Records were lost or changed on their way in](bug-changed-on-the-way-in.md)
