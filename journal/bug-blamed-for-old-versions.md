@@ -5,7 +5,7 @@ So it was on workers that were 37% full. A slow view had the same effect on the 
 
 **The cause.** Cells keep undo records for up to 256 versions for a gateway that is silent, and for up to 1,024 for a reader that is behind. Those counted as the view's own size.
 
-**The fix.** Beyond their first page, undo records [count against no view's limit](../crates/cluster/worker/src/cells.rs). When they help to fill a worker, [those who hold them give way](../crates/cluster/coordinator/src/old_versions.rs):
+**The fix.** Beyond their first page, undo records [count against no view's limit](../crates/cluster/worker/src/cells.rs). When they help to fill a worker, [those who hold them give way](../crates/cluster/coordinator/src/remedies/old_versions.rs):
 gateways may hold 64 versions, and a reader that is further behind is detached, and suspended the second time.
 A tester of the fix found that with twelve such readers none held enough to be blamed, and a worker reached ten times its limit. What counts as much now falls with the number of views.
 It also took a migration's second copy for undo records, and set back a reader that was only a little late. So workers now report those records apart.

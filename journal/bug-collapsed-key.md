@@ -10,12 +10,12 @@ by another variable, and its [estimate](../crates/engine/hypercube/src/planner/s
 **The fix.**
 
 - Workers [sample](../crates/cluster/worker/src/sampling.rs) each cell of 256 KiB or more, and send the sample to every coordinator, with the memory that the cell takes and may take.
-  They repeat it, so nothing depends on what one coordinator remembers. A coordinator [waits for the samples](../crates/cluster/coordinator/src/stored.rs) of a large view before it plans.
+  They repeat it, so nothing depends on what one coordinator remembers. A coordinator [waits for the samples](../crates/cluster/coordinator/src/building/stored.rs) of a large view before it plans.
 - The planner [routes the samples through every candidate](../crates/engine/hypercube/src/planner/storage.rs), and adds splits for the values that would crowd a cell.
   It does not propose a plan that is predicted to make the fullest cell half as large again, or to take it past 80% of its room. A cell that is past that already may not grow by over 5%.
   Cells of under 50,000 rows, and reliefs of hot keys, are held only to the rule about room. For ten minutes after a move for memory, no plan may make the fullest cell over 5% fuller,
   except a relief that leaves it under 60% of its room. A plan for fewer workers is always made, and is the emptiest that was found if the usual one is crowded.
-- While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/width.rs) is widened for it,
+- While a full worker has a view's input refused, the planner looks for an emptier plan from the stored rows alone. A [narrow view](../crates/cluster/coordinator/src/building/width.rs) is widened for it,
   and no view is narrowed to fewer workers than have memory for it.
 - A new view's first plan is a guess, which could put a quiet key of its history on one worker. Its cells are now sampled once they take a quarter of the limit. If they fill a worker, the backfill
   starts again under an emptier plan. If the view is suspended, `RESUME` builds it under a plan that suits the samples.
@@ -36,7 +36,7 @@ so such a view may copy more of its traffic than before.
 
 **The cause.** A worker at its limit drops the cells of a view that can be suspended, and the leader always suspended that view. Only `RESUME` used the samples.
 
-**The fix.** The leader [asks the planner first](../crates/cluster/coordinator/src/overflows.rs). If the samples show a plan, on all the workers, that fits and makes the fullest cell a fifth smaller, the view is detached and built again under it.
+**The fix.** The leader [asks the planner first](../crates/cluster/coordinator/src/remedies/overflows.rs). If the samples show a plan, on all the workers, that fits and makes the fullest cell a fifth smaller, the view is detached and built again under it.
 That holds for old views too, and at most three times in ten minutes. A cell cannot be sampled during a task. So a worker that is under 32 MiB over its limit waits up to a second for a cell's first sample,
 and the leader waits as long for it to arrive.
 
@@ -54,7 +54,7 @@ so its streams' input is refused if they have no other view. No format has chang
 **The fix.** If the leader hears of the overflow within 5 s of a hand-over, it is enough that the workers together have room for the sampled rows. The view is then built again, which counts among its three attempts.
 A new leader cannot know when the last hand-over was, so it counts the 5 s from when it began to lead.
 
-**The test.** The race cannot be forced on real processes, so the test in [`overflows.rs`](../crates/cluster/coordinator/src/overflows.rs) covers the decision alone.
+**The test.** The race cannot be forced on real processes, so the test in [`overflows.rs`](../crates/cluster/coordinator/src/remedies/overflows.rs) covers the decision alone.
 `a_new_leader_allows_for_a_hand_over_that_it_did_not_see` is in [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs).
 
 **The cost.** Rows that no plan can divide may be built once more before their view is suspended.

@@ -12,7 +12,7 @@ lacked, in silence. They would have taken its routers' frames too.
 - It takes frames, derived and deferred rows and history only from nodes that its layouts have named (`worker/src/senders.rs`).
 - Rows for an unknown cell, routed under the worker's own layout, stop the worker with an error. Its cells are then rebuilt.
 - A leader cuts no version while a member has never been heard, or has a version that the log lacks, and it evicts the latter
-  (`coordinator/src/histories.rs`). So the copy reads nothing from the original's workers, and workers that outlive a return to a backup are not believed.
+  (`coordinator/src/nodes/histories.rs`). So the copy reads nothing from the original's workers, and workers that outlive a return to a backup are not believed.
 
 ## The test
 `crates/cluster/worker/tests/strangers.rs`, and in `tests/recovery/test_identity.py`, `test_a_copy_that_runs_beside_its_original_disturbs_neither` and

@@ -13,7 +13,7 @@
 | Detach only once the store has been checked again | The janitor works from a cached listing, and the store can go during the rebuild. Not built. |
 | **Keep what it takes in the control state, and route again beside the frames** | Chosen. It does not depend on when the loss is noticed. |
 
-**The fix.** Each cut names the version after which some view [may be owed rows](../crates/cluster/coordinator/src/lost_rows.rs). The trail, which sinks already had, keeps the positions from there on, and the logged duplicate filters stay behind it.
+**The fix.** Each cut names the version after which some view [may be owed rows](../crates/cluster/coordinator/src/remedies/lost_rows.rs). The trail, which sinks already had, keeps the positions from there on, and the logged duplicate filters stay behind it.
 When nobody claims a view's rows, the leader has the routers [read them again](../crates/cluster/router/src/rerouting.rs). Cells ignore what they have already.
 
 That happens after any router's loss for a view that the log cannot rebuild, so such a view also keeps its cells when the store is well. Checkpoints no longer wait for it.

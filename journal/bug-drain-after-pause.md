@@ -11,7 +11,7 @@ suspended. In another no worker was draining any more. Pausing random workers fo
 - Its cell overfilled a survivor, so the view was built again. Meanwhile the workers reported next to no memory for it, the drains went
   through, and the new cells were placed on two workers.
 
-**The fix.** [`drains.rs`](../crates/cluster/coordinator/src/drains.rs) remembers which processes were told to drain, and admits them as draining.
+**The fix.** [`drains.rs`](../crates/cluster/coordinator/src/nodes/drains.rs) remembers which processes were told to drain, and admits them as draining.
 A view that is not whole counts for the most that it has held since it last was.
 
 An independent tester (a model) broke the first form of this twice. A worker that had only closed its connection was forgotten, and a standby

@@ -4,7 +4,7 @@ Two testers (models) found these in tables with a version column, with no fault.
 
 | How it showed | The cause | The fix |
 |---|---|---|
-| Rows came back for good, though each put had been acknowledged before its deletion was sent. | [Eras](../crates/cluster/control/src/eras.rs) went by the running time. A deletion in an idle partition was forgotten while the put still waited behind a burst in another. | When an era's time is up, the leader [asks the log](../crates/cluster/coordinator/src/backlog_ends.rs) where each partition ends. The next era begins once the cuts have passed those ends. |
+| Rows came back for good, though each put had been acknowledged before its deletion was sent. | [Eras](../crates/cluster/control/src/eras.rs) went by the running time. A deletion in an idle partition was forgotten while the put still waited behind a burst in another. | When an era's time is up, the leader [asks the log](../crates/cluster/coordinator/src/versions/backlog_ends.rs) where each partition ends. The next era begins once the cuts have passed those ends. |
 | Confirmed rows were gone when `ADD COLUMN` returned. | The old copy of the table went on beginning eras while the new one was built. So it forgot a deletion and took a put, which the new copy discarded. | Neither copy begins an era while the statement runs. |
 
 Routers could not say where the log ends, since they read only a little ahead. Letting the copies share their eras would have needed builds that can begin one.

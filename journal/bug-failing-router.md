@@ -5,7 +5,7 @@
 **The cause.** Every change of the routers' partitions [gives up the running attempt](../crates/cluster/control/src/state.rs), and an attempt spreads its writing over a third of the interval.
 A router was given partitions as soon as it was back.
 
-**The fix.** Once two attempts in a row have been given up, partitions [stay with the routers that have some](../crates/cluster/coordinator/src/membership.rs) until the next has ended, or has become slow.
+**The fix.** Once two attempts in a row have been given up, partitions [stay with the routers that have some](../crates/cluster/coordinator/src/nodes/membership.rs) until the next has ended, or has become slow.
 
 **The test.** `test_checkpoints_go_on_beside_a_router_that_keeps_dying` in [`test_housekeeping.py`](../tests/storage/test_housekeeping.py).
 

@@ -5,7 +5,7 @@
 **The cause.** A recovery puts a lost cell on one worker, whole, and that worker passed its limit. The leader then judged from the cells' samples whether another plan would fit.
 But a sample gives the room that its cell has beside the worker's other cells, and the recovered cell had used that up.
 
-**The fix.** If a view overflows while it lacks a cell, has more cells than there are workers, or has two on the full worker, the [leader](../crates/cluster/coordinator/src/controller.rs) has it built again
+**The fix.** If a view overflows while it lacks a cell, has more cells than there are workers, or has two on the full worker, the [leader](../crates/cluster/coordinator/src/building/controller.rs) has it built again
 under a plan for the workers that are left. That counts among its [three attempts](bug-collapsed-key.md).
 
 **The test.** [`test_full_recovery.py`](../tests/recovery/test_full_recovery.py).

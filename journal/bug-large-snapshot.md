@@ -12,4 +12,4 @@ Refusing the definition that makes the state too large would have changed what e
 **The cost.** The control log has a new kind of entry. The stored format is 25. Every node that follows the log reads every snapshot, however large.
 
 **A slow snapshot was given up for the next.** Starting a snapshot cancelled one that was still being logged. If each took longer than 2,048 entries, none ended, and the log was never trimmed.
-Now [the next one waits](../crates/cluster/coordinator/src/snapshots.rs). The test in that file has snapshots that take three intervals each. This was found by reading, and never seen in a cluster.
+Now [the next one waits](../crates/cluster/coordinator/src/storage/snapshots.rs). The test in that file has snapshots that take three intervals each. This was found by reading, and never seen in a cluster.

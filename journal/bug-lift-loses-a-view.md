@@ -4,7 +4,7 @@
 
 **The cause.** The entries that remained named checkpoints which had been deleted since. The new leader then deleted the store's marker, and went on from a state in which the newer checkpoints are garbage.
 
-**The fix.** If the marker is newer than the log, the coordinator [first checks](../crates/cluster/coordinator/src/lifting.rs) that each view has its input or a whole checkpoint, and that the archives are there.
+**The fix.** If the marker is newer than the log, the coordinator [first checks](../crates/cluster/coordinator/src/storage/lifting.rs) that each view has its input or a whole checkpoint, and that the archives are there.
 Otherwise it ends with an error that names them, and changes nothing. An operator who has no backup accepts the loss in the marker, as for any other loss in the store.
 
 Bringing the view back would have been better. But a blob's name gives neither its length nor its checksum, and only the lost entries say which blobs make a checkpoint, under which plan.

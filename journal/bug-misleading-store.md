@@ -9,7 +9,7 @@ A blob counted as lost if two of its objects were missing or wrong in two reads,
 
 ## The fix
 - The marker's text is checked, and it names the version up to which the store has been given checkpoints. Only a marker that is as recent as a blob proves it lost.
-- The leader [brings the marker up to date](../crates/cluster/coordinator/src/marker.rs) only in a store that was given the archives, and some kept checkpoint of every view that has a verified one. So a store that has lost
+- The leader [brings the marker up to date](../crates/cluster/coordinator/src/storage/marker.rs) only in a store that was given the archives, and some kept checkpoint of every view that has a verified one. So a store that has lost
   only its last writes is accepted, and the checkpoint before them is used.
 - The marker does not go back when checkpoints are discarded. At first it did, and seed 22 of the simulator's `expiry` waited for ever for a lost one.
 - A store on several servers is as recent as its oldest marker, and has none if one server's is not intact. At first their bytes were compared, so an error page that sorted after the marker's text went unnoticed.

@@ -17,10 +17,10 @@ A drain never asked whether the cells would fit. A lost cell goes whole to one s
 - A view that is suspended for its size or its speed while workers are missing *awaits workers*. Its reason says so, and its checkpoints and the input after them are kept.
   It is resumed whenever there are more workers than at its last attempt, and otherwise after 5 s, 10 s and so on up to ten minutes. It goes back to waiting after each attempt that fails.
 - Workers count as missing if the leader has seen more in the last hour, or if some view's checkpoint has more cells than there are workers, which a new leader knows too. They also do while a worker holds two cells of one view.
-- A grid is [reshaped](../crates/cluster/coordinator/src/reshape_delay.rs) for the survivors at once if input is refused for want of memory, or a view awaits workers, unless half its workers are gone.
+- A grid is [reshaped](../crates/cluster/coordinator/src/building/reshape_delay.rs) for the survivors at once if input is refused for want of memory, or a view awaits workers, unless half its workers are gone.
 - A build whose input is refused is given up if more workers have come since it began. The next is placed on them all.
 - Overflows on fewer workers do not count towards a view's three attempts.
-- A worker stays `draining`, and keeps its cells, while the views would not [fit on the others](../crates/cluster/coordinator/src/room.rs) however they were spread. If they seem to fit and do not, the first rule keeps the view.
+- A worker stays `draining`, and keeps its cells, while the views would not [fit on the others](../crates/cluster/coordinator/src/nodes/room.rs) however they were spread. If they seem to fit and do not, the first rule keeps the view.
 
 Another tester broke the first form of this in four ways, which are mended too. A view was resumed before the others had made room, and was then suspended for good. A lost worker was forgotten after two checkpoints. And a migration hung where only a recovery was given up. A drain that would have fitted also waited, because second copies were counted that would go with it. The first cure for that let drains through that did not fit, so second copies are now left out only if one worker stays.
 

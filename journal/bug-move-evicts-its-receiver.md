@@ -16,7 +16,7 @@ The same holds for the segments that a recovery reads while it puts a cell toget
 
 A recovery ends before its segments have been copied. Another tester (a model) showed that one damaged pack then had every worker evicted in turn, 80 times a minute. And a worker that alone lost the store during the copy stopped its view until the link was back.
 
-Heartbeats now name the cell that waits, as a source of no build, so messages kept their version. For damage, the leader [marks](../crates/cluster/coordinator/src/uncopied.rs) every checkpoint that has the segment, and has that one view built again.
+Heartbeats now name the cell that waits, as a source of no build, so messages kept their version. For damage, the leader [marks](../crates/cluster/coordinator/src/building/uncopied.rs) every checkpoint that has the segment, and has that one view built again.
 A worker that is shut out of the store is evicted, so that others attach its cells. Holding a recovery until all was copied would have undone the point of attaching.
 
 The first has a test in the same file. The second was shown only by the tester's script. A worker with a full disk that loses the store is not relieved, unless the segment was attached.

@@ -5,7 +5,7 @@
 **The cause.** Each decision carried the leader's time of day, and the state keeps the highest. Ranges, retention, kept views and `remember_deletions` all go by it.
 
 **The fix.** Heartbeats carry each node's time of day, and each host has one vote. A coordinator counts elapsed time on its steady clock, and departs from it only as far
-as most hosts agree ([clock.rs](../crates/cluster/coordinator/src/clock.rs)). Its own time of day is used only while it is within a second of that. After an outage, the hosts
+as most hosts agree ([clock.rs](../crates/cluster/coordinator/src/versions/clock.rs)). Its own time of day is used only while it is within a second of that. After an outage, the hosts
 that the log names abstain for 30 s if they are missing, so the first to return does not decide alone. A jump of most clocks together is followed only after 10 s.
 A coordinator that starts within those 10 s learns of the jump from the nodes that saw it ([jumps.rs](../crates/cluster/net/src/jumps.rs)).
 

@@ -4,7 +4,7 @@
 
 **The cause.** That rule is applied with each cut, as a function of the log. Only the leader knows of large statements, from the routers' heartbeats.
 
-**The fix.** When a cut would outrun an excused view that has been detached, the leader [logs with it](../crates/cluster/coordinator/src/lag.rs) that the view is only behind. The cut then counts as its first detachment, and the view is resynced.
+**The fix.** When a cut would outrun an excused view that has been detached, the leader [logs with it](../crates/cluster/coordinator/src/remedies/lag.rs) that the view is only behind. The cut then counts as its first detachment, and the view is resynced.
 
 **The test.** [`decider_tests.rs`](../crates/cluster/coordinator/src/decider_tests.rs) has a leader cut versions past a view that applies none. It is suspended the second time, unless routers report large statements.
 

@@ -15,11 +15,11 @@
 Nodes did not report which peers they failed to reach, so nothing said which end of a bad link to give up.
 
 **The fix.** A node [watches](../crates/cluster/net/src/peers.rs) a peer while it waits for something from it, and names it in its heartbeats if it stays silent.
-The leader has both ends ping each other, and some other nodes. It calls the link [broken](../crates/cluster/coordinator/src/links.rs) once one end has heard nothing at all for eight more steps of 250 ms.
+The leader has both ends ping each other, and some other nodes. It calls the link [broken](../crates/cluster/coordinator/src/detecting/links.rs) once one end has heard nothing at all for eight more steps of 250 ms.
 A step passes only when *both* ends have read all their messages. So a peer that is paused, dead, restarting or starved breaks no link, and nor does a link that is merely slow.
 A peer counts as heard while a long message of its own [is still arriving](../crates/cluster/net/src/tcp.rs). Without that, one read of 15 MB at 20 Mbit/s got a healthy worker evicted.
 
-The leader then [chooses](../crates/cluster/coordinator/src/cover.rs) whom to do without: the node with most bad links, and among equals a router before a worker before a gateway. It keeps the last router,
+The leader then [chooses](../crates/cluster/coordinator/src/detecting/cover.rs) whom to do without: the node with most bad links, and among equals a router before a worker before a gateway. It keeps the last router,
 the last gateway and half of the workers, and chooses again if a spare dies. It keeps a worker whose cells [might not fit](#half-full-workers) on the others: without that, a gateway's bad link got a view suspended.
 A gateway that is left with a broken link answers `/readyz` with 503. The ends go on pinging, and a node comes back when
 its links have worked for 2 s. That doubles with each failure, up to 64 s.
@@ -27,7 +27,7 @@ its links have worked for 2 s. That doubles with each failure, up to 64 s.
 An idle cluster also cuts versions quickly for a moment after a draining worker's cells have moved. Releasing them took over 3 s, which made the `drain` case take 11 s.
 
 **The test.** The cases of [`test_partial_links.py`](../tests/recovery/test_partial_links.py), the fault scenario `drawn-links`, the simulator's
-[`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/links_tests.rs) for the nodes that must *not* be left out.
+[`bad-links`](../crates/testing/simulator/src/bad_links.rs), and [`links_tests.rs`](../crates/cluster/coordinator/src/detecting/links_tests.rs) for the nodes that must *not* be left out.
 The test in `tcp.rs` sends a message slowly.
 
 **The cost.** Messages have format 16, so all nodes must be upgraded together. Nothing stored has changed. A broken link stalls what depends on it for 3 to 5 s. A worker that is evicted for a link is
@@ -39,7 +39,7 @@ lost like a dead one: its cells are rebuilt on the others, which need the memory
 
 **The cause.** No worker was evicted for a link while any held over half of its limit. A recovery puts a lost cell on one worker, whole, and that worker would have been at 120%.
 
-**The fix.** Workers report their limits, and the leader [works out](../crates/cluster/coordinator/src/room.rs) whether each that stays would be under 95%. If the lost cells fit as they are, it evicts as usual.
+**The fix.** Workers report their limits, and the leader [works out](../crates/cluster/coordinator/src/nodes/room.rs) whether each that stays would be under 95%. If the lost cells fit as they are, it evicts as usual.
 If they fit only when the large views are spread over the remaining workers, it detaches those views in the same entry as the eviction, so they are built again under a plan for fewer workers.
 No second worker goes for a link until they have caught up, since their size is not known meanwhile.
 

@@ -6,7 +6,7 @@ So did a resync, after a worker's restart or a change of the `on_error` above it
 **The causes.** Each worker reports the larger of a view's old and new cells, and the coordinator added those up, so a row counted twice if it moved between workers. Just after the hand-over,
 an old worker's last report still had it. And what a resync holds while it compares rows counted as the view's own.
 
-**The fixes.** While a view has both old and new cells, [the coordinator](../crates/cluster/coordinator/src/lag.rs) counts half of the sum. It ignores sizes that were reported under an earlier layout.
+**The fixes.** While a view has both old and new cells, [the coordinator](../crates/cluster/coordinator/src/remedies/lag.rs) counts half of the sum. It ignores sizes that were reported under an earlier layout.
 A resync's rows [count against no limit](../crates/cluster/worker/src/hosted.rs), like a migration's copy.
 
 **The tests.** [`test_passing_memory.py`](../tests/isolation/test_passing_memory.py).

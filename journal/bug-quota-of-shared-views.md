@@ -5,7 +5,7 @@ The count was suspended, although that could not help, and was lost at the next 
 
 **The cause.** A shared view was charged to its views' owners, but was never the one to be suspended.
 
-**The fix.** If shared views are most of what a user over its quota holds, [one of those is suspended](../crates/cluster/coordinator/src/lag.rs). Its views are then built apart, which is always possible,
+**The fix.** If shared views are most of what a user over its quota holds, [one of those is suspended](../crates/cluster/coordinator/src/remedies/lag.rs). Its views are then built apart, which is always possible,
 since a view whose input may be trimmed is never shared. Each is charged for its own rows from then on.
 
 A tester broke the first form. A user with a small quota joined another's shared view and had it split, and the other's ten views then each held a copy of a large table, and passed their quota.

@@ -9,7 +9,7 @@ What it goes by is in the checkpoint store, and not in the control state.
 **The fix.** If some of a view's records are no longer in the log, the gateway [asks a router](../crates/cluster/gateway/src/dropping.rs) before it logs the `DROP`. The router runs [the test that a build runs](../crates/cluster/router/src/origin.rs).
 So a ranged view needs `FORCE` when a build would be refused for a trimmed record, and only then. That also covers an archive whose index is beyond repair. It does not read the archive's segments.
 
-The leader uses the old check too, to [suspend a slow shared view early](../crates/cluster/coordinator/src/lag.rs). The mistake cannot reach it there: no view of a stream with a retention is shared, and a retention cannot be changed.
+The leader uses the old check too, to [suspend a slow shared view early](../crates/cluster/coordinator/src/remedies/lag.rs). The mistake cannot reach it there: no view of a stream with a retention is shared, and a retention cannot be changed.
 
 **The test.** [`test_dropping.py`](../tests/views/test_dropping.py) drops one ranged view of a trimmed stream without `FORCE`, and is refused another once a record from the future has been trimmed.
 

@@ -8,6 +8,6 @@
 
 **Fix.** A process is not judged while it fills a cell, or one of its workers holds two cells of a view.
 
-**Test.** `a_worker_with_a_new_or_a_second_cell_is_not_judged` in [`slow_workers.rs`](../crates/cluster/coordinator/src/slow_workers.rs). The reproduction, which is a race, held in its one run.
+**Test.** `a_worker_with_a_new_or_a_second_cell_is_not_judged` in [`slow_workers.rs`](../crates/cluster/coordinator/src/detecting/slow_workers.rs). The reproduction, which is a race, held in its one run.
 
 **Cost.** A worker that is really sick is replaced only after its build, and not at all while it stands in for a lost one.

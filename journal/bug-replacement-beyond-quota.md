@@ -4,7 +4,7 @@
 
 **The cause.** Only views that had a name were charged, and a replacement gets its name when it takes over.
 
-**The fix.** A replacement [is charged in place of](../crates/cluster/coordinator/src/lag.rs) the view that it replaces. Suspending it fails the statement, and the old view stays.
+**The fix.** A replacement [is charged in place of](../crates/cluster/coordinator/src/remedies/lag.rs) the view that it replaces. Suspending it fails the statement, and the old view stays.
 
 **The test.** The last in [`test_owners.py`](../tests/security/test_owners.py).
 

@@ -8,7 +8,7 @@
 
 **Fix, in part.** A view that has lost all its cells gets no second copy on a worker with a limit. They are added once it has been measured.
 
-**Test.** `a_view_that_has_lost_its_cells_is_not_taken_for_small` in [`space.rs`](../crates/cluster/coordinator/src/space.rs). It fails if such a view counts as empty.
+**Test.** `a_view_that_has_lost_its_cells_is_not_taken_for_small` in [`space.rs`](../crates/cluster/coordinator/src/building/space.rs). It fails if such a view counts as empty.
 
 **Cost.** Such a view has one copy for a little longer.
 

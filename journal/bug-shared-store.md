@@ -12,11 +12,11 @@ cluster that has been restarted, and that must delete its old checkpoints.
 The entries cannot tell the two apart, but the log's *place* can. For the embedded log, that is when its label's file was created, which no copy of a file keeps.
 For Kafka, it is the addresses and the prefix.
 
-- Each leader keeps a [reservation](../crates/cluster/coordinator/src/reservations.rs) in the store, named after its log's place. It lists the blobs that the cluster needs, and the nodes that write for it.
+- Each leader keeps a [reservation](../crates/cluster/coordinator/src/storage/reservations.rs) in the store, named after its log's place. It lists the blobs that the cluster needs, and the nodes that write for it.
   A janitor spares what any other reservation covers. Reservations never expire, so it does not matter who is down, or for how long. A restart replaces its own, and the store shrinks as before.
 - A leader may find a reservation under its own name that its history cannot explain: it is for a later version, or it replaces the leader's own. It then keeps that under another name.
 - An earlier build reserves nothing. So a leader that finds blobs for new versions from nodes that it has never heard also keeps all such nodes' blobs,
-  until ten minutes have passed without another (`coordinator/src/writers.rs`).
+  until ten minutes have passed without another (`coordinator/src/storage/writers.rs`).
 
 ## What remains
 [Later, every cold start was taken for a possible clone.](cold-starts.md)

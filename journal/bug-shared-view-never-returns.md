@@ -7,7 +7,7 @@
 **Cause.** Any suspension parted a shared view. Each of its views was then built at once, with its own copy of the input that has no condition, and was never shared again. So a passing shortage left a load that was a hundred times higher.
 A shared view was also the first to be suspended, because "newest" went by ids, and theirs start at 2^48.
 
-**Fix.** A new change, `SuspendTogether`, keeps the views with their shared view, which is tried again like any other. [`unsharing.rs`](../crates/cluster/coordinator/src/unsharing.rs) chooses it unless parting them is cheap.
+**Fix.** A new change, `SuspendTogether`, keeps the views with their shared view, which is tried again like any other. [`unsharing.rs`](../crates/cluster/coordinator/src/remedies/unsharing.rs) chooses it unless parting them is cheap.
 A shared view whose retry has failed is narrowed, in case rows that nobody selects are the cause. A wide one is as new as the view that called for it.
 
 | Option | Why not |

@@ -4,7 +4,7 @@
 A view that shares nothing with them waits about 4 s beside a view whose 400,000 rows change at each record, and 9 s beside the first 1,000 rows of 300 groups.
 [The first sightings](checking-tables-and-chains.md#what-broke-promise-8) were on a busy host.
 
-**The cause.** Each view that reads another costs every node time at every version, and the time between versions [stretches at most threefold](../crates/cluster/coordinator/src/cuts.rs).
+**The cause.** Each view that reads another costs every node time at every version, and the time between versions [stretches at most threefold](../crates/cluster/coordinator/src/versions/cuts.rs).
 The large views have steps that cannot be interrupted, and a twentieth of the time makes each twenty times as long. Timed on nodes that were not held back, the longest were:
 
 | view | step | time |

@@ -7,7 +7,7 @@ then showed only after about 11 s, or after 61 s in a cluster that has no other 
 
 **The cause.** The shared view leaves out the constant's filter, so it joins every record. The views are built by themselves only once it has been suspended: see [the rules](../docs/using/isolation.md#what-is-not-kept-apart).
 
-**The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/stuck_sharing.rs) once a worker has spent longer on one version of it than building all its views should take, and at least 0.75 s.
+**The fix.** The coordinator [gives it up](../crates/cluster/coordinator/src/remedies/stuck_sharing.rs) once a worker has spent longer on one version of it than building all its views should take, and at least 0.75 s.
 Waiting for a paused worker, for a busy host or for other views does not count. In single runs on a busy machine, a view's records showed after:
 
 | views | earlier records | workers | time |
@@ -29,4 +29,4 @@ Building the views' own cells *beside* the shared view would make a wrong guess 
 set aside the rows of constants that no view selects, and to join them only when a view asks for them. Neither was tried.
 
 **The tests.** [`test_stuck_shared_view.py`](../tests/views/test_stuck_shared_view.py) shows that readers and subscribers get their rows without the usual suspension, and that a large statement unshares nothing.
-[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/stuck_sharing_tests.rs) checks the timing.
+[`stuck_sharing_tests.rs`](../crates/cluster/coordinator/src/remedies/stuck_sharing_tests.rs) checks the timing.

@@ -6,7 +6,7 @@ A router in that state stopped its partitions.
 **The cause.** A node that is given a checkpoint to read tries for ever. The coordinator replayed the log instead if it could, and gave the reading to another node only if the first was lost.
 
 **The fix.** A node's heartbeats now report a read that has been failing for 5 s, or has hung for 60 s, and `skewproof.checkpoints.error` names the node. If the leader's janitor found the store sound in the midst of those failures,
-the node is [shut out](../crates/cluster/coordinator/src/store_access.rs): a worker gets no new cells, a router loses its partitions, and a build that waits for either is given up and started again.
+the node is [shut out](../crates/cluster/coordinator/src/detecting/store_access.rs): a worker gets no new cells, a router loses its partitions, and a build that waits for either is given up and started again.
 The source is not taken over, because a living reader may have delivered straight into its own cell, with no mark by which those rows could be discarded.
 
 A store that is only slow fails no read, and one that is down for everybody fails the janitor too, so [such a recovery keeps its progress](resumable-recovery.md). So does one that has no other node to use.
@@ -26,7 +26,7 @@ After a relapse the node stays out, and the error stays, for at least a minute o
 A tester of this fix held two workers' requests for 12 s. They stayed out for a minute, in which a view that did not fit on the others was suspended. So the first time, a node now returns 5 s after its last failure.
 Another tester saw a worker whose mount was empty for 13 s stay out for a minute all the same. One fault may count as two there, which we have not traced.
 
-**The tests.** The last in [`test_store_access.py`](../tests/storage/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/store_access.rs).
+**The tests.** The last in [`test_store_access.py`](../tests/storage/test_store_access.py), and those in [`store_access.rs`](../crates/cluster/coordinator/src/detecting/store_access.rs).
 
 **The cost.** One small request a second from each node that waits for the store. A node that alone gets no answer for 8 s is shut out, and a view that does not fit on the rest waits for its return. No format has changed.
 

@@ -14,7 +14,7 @@ What sets it apart is being late *with no more work than peers that have time to
 Over those seconds together, its busiest worker must also have used less than one and a half times the usual CPU time.
 
 It then becomes a suspect, which reuses all that replaces a silent worker: its cells are rebuilt from the checkpoint while it goes on serving, and it is evicted when they are ready. A drain was the other option, but that reads every row from the sick machine.
-Nothing is done unless checkpoints are healthy and the cells fit elsewhere. Routers and workers share one [probation](../crates/cluster/coordinator/src/probation.rs), which doubles, and one patience, which doubles when the blame moves.
+Nothing is done unless checkpoints are healthy and the cells fit elsewhere. Routers and workers share one [probation](../crates/cluster/coordinator/src/detecting/probation.rs), which doubles, and one patience, which doubles when the blame moves.
 A laggard with a second copy keeps its own quicker rule, since dropping a copy costs no wait.
 
 **A wrong guess.** The first version judged one period of 1.5 s against the median. When all eight workers were throttled alike, it blamed one of them as the overload began, and the recovery made that overload worse.

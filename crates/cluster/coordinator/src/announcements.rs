@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use skewproof_control::{ControlState, Deployment, Grid, Layout, Migration, Subject};
 
-use crate::histories;
-use crate::liveness::Liveness;
+use crate::detecting::liveness::Liveness;
+use crate::nodes::histories;
 
 /// A line for each thing that has happened between two states.
 pub fn news(old: &ControlState, new: &ControlState, liveness: &Liveness) -> Vec<String> {

@@ -12,16 +12,17 @@ use skewproof_control::{
 };
 use skewproof_net::Standing;
 
-use crate::controller::Stability;
-use crate::lag::LagMonitor;
-use crate::liveness::Liveness;
-use crate::routers::Routers;
-use crate::striding::Striding;
-use crate::views::Views;
-use crate::{
-    Policy, checkpoints, cuts, departures, endings, histories, jumps, membership, overview, room,
-    witnesses,
-};
+use crate::building::controller::Stability;
+use crate::building::endings;
+use crate::building::views::Views;
+use crate::detecting::liveness::Liveness;
+use crate::nodes::routers::Routers;
+use crate::nodes::{departures, histories, membership, room, witnesses};
+use crate::remedies::lag::LagMonitor;
+use crate::storage::checkpoints;
+use crate::versions::striding::Striding;
+use crate::versions::{cuts, jumps};
+use crate::{Policy, overview};
 
 pub struct Decider {
     node: Node,
@@ -35,11 +36,11 @@ pub struct Decider {
     positions: Vec<Position>,
     pub schedule: checkpoints::CheckpointSchedule,
     pub striding: Striding,
-    pub entered: crate::entering::Entered,
-    pub backlog_ends: crate::backlog_ends::BacklogEnds,
+    pub entered: crate::versions::entering::Entered,
+    pub backlog_ends: crate::versions::backlog_ends::BacklogEnds,
     pub lag: LagMonitor,
     pub routers: Routers,
-    activation: crate::activation::Activation,
+    activation: crate::nodes::activation::Activation,
     /// When the next cut was due, at the last [`Self::time_limit`].
     cut_due_at: Duration,
     last: LastEvents,
@@ -197,7 +198,7 @@ impl Decider {
         if review && changes.is_empty() {
             changes.extend(self.activation.review(&self.state, &self.liveness));
         }
-        changes.splice(..0, crate::activation::shut_out_older(&self.state));
+        changes.splice(..0, crate::nodes::activation::shut_out_older(&self.state));
         if self.state.rules != self.policy.rules {
             changes.insert(0, Change::Rules(self.policy.rules));
         }
@@ -346,7 +347,7 @@ impl Decider {
         let assignment = (self.routers).review(state, liveness, self.positions.len(), needs_calm);
         let mut changes = membership::changes(&state.layout, liveness);
         if changes.is_empty() {
-            changes.extend(crate::uncopied::change(state, liveness));
+            changes.extend(crate::building::uncopied::change(state, liveness));
         }
         if assignment != state.layout.assignment {
             changes.push(Change::AssignRouters(assignment));

@@ -14,11 +14,11 @@ use skewproof_net::{Heartbeat, NodeReport, Outcome, SourceReport, Usage, ViewWor
 
 use super::Decider;
 use crate::Policy;
-use crate::controller::Stability;
-use crate::liveness::Liveness;
-use crate::overflows::Remedy;
-use crate::room::Room;
-use crate::views::Views;
+use crate::building::controller::Stability;
+use crate::building::views::Views;
+use crate::detecting::liveness::Liveness;
+use crate::nodes::room::Room;
+use crate::remedies::overflows::Remedy;
 
 const STEP: Duration = Duration::from_millis(5);
 

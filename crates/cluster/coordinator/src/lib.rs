@@ -10,75 +10,18 @@
 //! The crate depends on `control` and `follower` for the log, on `hypercube` for planning, on `net`
 //! for heartbeats, and on `checkpoint` and `transfer` for maintaining the store. This file has the
 //! event loop and the I/O. Start with `decider.rs`, which chooses the next entry. It calls
-//! `cuts.rs` for versions, `membership.rs` and `routers.rs` for nodes, `controller.rs` for each view, and
-//! `checkpoints.rs`.
+//! `versions` for cuts, `nodes` for membership, `building` for each view's cells, `remedies` for
+//! views in trouble, and `storage` for checkpoints. All of them go by what `detecting` has seen.
 
-mod absences;
-mod activation;
 mod announcements;
-mod backlog_ends;
-mod builds;
-mod catching_up;
-mod checkpoints;
-mod clock;
-mod controller;
-mod cover;
-mod cuts;
+mod building;
 mod decider;
-mod departures;
-mod drains;
-mod endings;
-mod entering;
-mod gauges;
-mod gone;
-mod held_input;
-mod histories;
-mod inventory;
-mod janitor;
-mod jitter;
-mod jumps;
-mod lag;
-mod laggards;
-mod large_writes;
-mod lifting;
-mod links;
-mod liveness;
-mod lost_rows;
-mod marker;
-mod membership;
-mod narrowing;
-mod node_map;
-mod old_versions;
-mod overflows;
+mod detecting;
+mod nodes;
 mod overview;
-mod placement;
-mod predecessors;
-mod probation;
-mod reservations;
-mod reshape_delay;
-mod restores;
-mod retries;
-mod room;
-mod routers;
-mod slow_routers;
-mod slow_workers;
-mod slowed;
-mod snapshots;
-mod space;
-mod starvation;
-mod store_access;
-mod stored;
-mod striding;
-mod stuck_sharing;
-mod survivors;
-mod suspects;
-mod twins;
-mod uncopied;
-mod unsharing;
-mod views;
-mod width;
-mod witnesses;
-mod writers;
+mod remedies;
+mod storage;
+mod versions;
 
 use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
@@ -96,13 +39,13 @@ use skewproof_transfer::{Blobs, Jobs};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
-use crate::clock::{Clock, OwnTime};
 use crate::decider::Decider;
-use crate::janitor::{Findings, Janitor};
-use crate::reservations::Reservations;
-use crate::routers::Reading;
-use crate::snapshots::Snapshots;
-use crate::writers::{Strangers, Writers};
+use crate::nodes::routers::Reading;
+use crate::storage::janitor::{Findings, Janitor};
+use crate::storage::reservations::Reservations;
+use crate::storage::snapshots::Snapshots;
+use crate::storage::writers::{Strangers, Writers};
+use crate::versions::clock::{Clock, OwnTime};
 
 /// What an operator can choose about a cluster's decisions.
 #[derive(Clone, Debug)]
@@ -176,7 +119,7 @@ pub async fn run(
     let (control, follower) = Control::new(log, endpoint.clone());
     let log = control.log();
     let contradicted = until_contradicted(control.clone(), policy.input_partitions);
-    let lifting = lifting::lift(control.clone(), store.clone(), policy.lift_halt);
+    let lifting = storage::lifting::lift(control.clone(), store.clone(), policy.lift_halt);
     let writers = Writers::default();
     let janitor = Janitor::new(
         Blobs::new(store, endpoint.clone()),

@@ -7,9 +7,9 @@ use skewproof_log::Damage;
 use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, ViewWork, WorkerStatus};
 
 use crate::Policy;
-use crate::drains::Drains;
-use crate::liveness::Liveness;
-use crate::views::Views;
+use crate::building::views::Views;
+use crate::detecting::liveness::Liveness;
+use crate::nodes::drains::Drains;
 
 const ALWAYS_LISTED_VIEWS: usize = 128;
 
@@ -27,7 +27,7 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
             .filter(|it| state.is_current(it.view.id))
             .filter_map(|view| views.status(view))
             .collect(),
-        views: crate::lag::status(state, liveness, policy),
+        views: crate::remedies::lag::status(state, liveness, policy),
         checkpoints: checkpoints(state),
         damage: damage(liveness),
         ..Status::default()

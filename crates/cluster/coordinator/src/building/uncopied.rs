@@ -1,0 +1,45 @@
+//! Relieves the cells that were attached, and cannot get a segment that only the store has.
+//!
+//! Such a cell can neither go on nor be exported. Its worker's disk is not to blame.
+
+use skewproof_control::{Change, CheckpointChange, ControlState, Deployment, Subject};
+use skewproof_net::{Outcome, SourceReport};
+
+use crate::detecting::liveness::Liveness;
+
+/// If the segment is damaged, its view is built again. If its worker alone lacks the store, others recover its cells.
+pub fn change(state: &ControlState, liveness: &Liveness) -> Option<Change> {
+    let (workers, views) = (&state.layout.workers, &state.layout.views);
+    let can_spare = || {
+        (workers.values()).any(|it| !it.draining && !liveness.lacks_store(&it.node))
+            && !views.values().any(Deployment::may_be_only_copy)
+    };
+    workers.iter().find_map(|(id, member)| {
+        let mut reports = liveness
+            .sources_of(&member.node, SourceReport::ATTACHED)
+            .iter();
+        reports.find_map(|report| {
+            let is_in = |view: &Deployment| {
+                let mut cells = view.grids.iter().flat_map(|grid| &grid.cells);
+                cells.any(|it| it.id == report.source as u64 && it.worker == *id)
+            };
+            match &report.outcome {
+                Outcome::Damaged {
+                    subject: Subject::View(view),
+                    checkpoint,
+                    why,
+                } if views.get(view).is_some_and(is_in) => Some(Change::Checkpoints(
+                    CheckpointChange::SegmentUnreadable(*view, *checkpoint, why.clone()),
+                )),
+                Outcome::AwaitingStore
+                    if liveness.lacks_store(&member.node)
+                        && views.values().any(is_in)
+                        && can_spare() =>
+                {
+                    Some(Change::Evict(*id))
+                }
+                _ => None,
+            }
+        })
+    })
+}

@@ -1,0 +1,101 @@
+//! Relieves the nodes that have been told to stop.
+//!
+//! A worker is drained, and is evicted once it is empty, so that no version waits for it afterwards. A
+//! router's partitions go to their standbys (`routers.rs`). A leader falls quiet, and its heir claims the
+//! lead (`decider.rs`). A node whose work has nowhere to go is not kept waiting, unless it has the last good copy.
+
+use skewproof_control::{
+    Change, ControlState, Deployment, Layout, Node, Role, Subject, Version, WorkerId,
+};
+
+use crate::detecting::liveness::Liveness;
+use crate::nodes::drains::Drains;
+
+/// A coordinator that has read this many versions fewer than another could not take over at once.
+const HEIR_LEVEL_WITHIN: Version = 32;
+
+/// The drains and evictions of the members that are leaving.
+pub fn changes(layout: &Layout, liveness: &Liveness) -> Vec<Change> {
+    let leaving = (layout.workers.iter()).filter(|(_, it)| liveness.is_leaving(&it.node));
+    let change = |(id, member): (&WorkerId, &skewproof_control::Member)| {
+        if !has_staying_worker(layout, liveness) {
+            None
+        } else if member.draining {
+            (!has_cells(layout, *id)).then_some(Change::Evict(*id))
+        } else {
+            Some(Change::Drain(*id))
+        }
+    };
+    leaving.filter_map(change).collect()
+}
+
+fn has_staying_worker(layout: &Layout, liveness: &Liveness) -> bool {
+    let mut members = layout.workers.values();
+    members.any(|it| !it.draining && !liveness.is_leaving(&it.node) && liveness.is_fit(&it.node))
+}
+
+/// Whether some version that may still be read, or some build, has a cell on `worker`.
+fn has_cells(layout: &Layout, worker: WorkerId) -> bool {
+    let mut grids = layout.views.values().flat_map(Deployment::all_grids);
+    grids.any(|grid| grid.copies().any(|(_, copy)| copy.worker == worker))
+}
+
+/// Whether `worker` has a cell that neither the log nor its view's newest checkpoint could give back. That view is about
+/// to be saved again, which is worth waiting for even if the cell fits nowhere else.
+fn has_last_good_copy(state: &ControlState, worker: &Node) -> bool {
+    let is_own = |id| {
+        state
+            .layout
+            .workers
+            .get(&id)
+            .is_some_and(|it| it.node == *worker)
+    };
+    state.layout.views.values().any(|view| {
+        let subject = Subject::View(view.view.id);
+        (state.checkpoints.newest_version(subject))
+            .is_some_and(|it| state.checkpoints.is_misread(subject, it))
+            && view
+                .serving()
+                .is_some_and(|grid| grid.cells.iter().any(|it| is_own(it.worker)))
+            && !state.can_replay(&view.view)
+    })
+}
+
+/// Whether a coordinator that is staying could take the lead now.
+pub fn has_heir(state: &ControlState, liveness: &Liveness) -> bool {
+    liveness.staying(Role::Coordinator).any(|node| {
+        (liveness.report(node))
+            .is_some_and(|it| it.version.saturating_add(HEIR_LEVEL_WITHIN) >= state.head())
+    })
+}
+
+/// Whether the process of `node`, which is leaving, has work that others can and will take over.
+pub fn has_work_to_hand_over(
+    state: &ControlState,
+    liveness: &Liveness,
+    drains: &Drains,
+    node: &Node,
+) -> bool {
+    let layout = &state.layout;
+    match node.role {
+        Role::Worker => {
+            let members = layout.workers.values().map(|it| &it.node);
+            let mut own = members.filter(|it| it.process() == node.process());
+            has_staying_worker(layout, liveness)
+                && own.any(|it| !drains.needs(it) || has_last_good_copy(state, it))
+        }
+        Role::Router => {
+            let owes_rows = (liveness.report(node)).is_some_and(|it| !it.deferred.is_empty());
+            let mut sources = layout.builds().flat_map(|(_, build)| &build.sources);
+            liveness.staying(Role::Router).next().is_some()
+                && (!layout.partitions_of(node).is_empty()
+                    || owes_rows
+                    || sources.any(|it| it.router() == Some(node)))
+        }
+        Role::Coordinator => {
+            (state.leader.as_ref()).is_some_and(|(leader, _)| leader == node)
+                && has_heir(state, liveness)
+        }
+        Role::Gateway => false,
+    }
+}
