@@ -241,6 +241,7 @@ These twelve explain most of the design. Read them in this order.
 - [The main job, old against new](old-against-new.md): cheaper than 2e1a7bb and 36e11a6, and staler.
 - [The figures of one commit](figures-of-one-commit.md): every run behind the performance page, and the trials before them.
 - [Everything together](everything-together.md): tables, frozen rows, many views, readers and sinks in one run.
+- [Where the time goes once memory is full](where-the-time-goes-when-full.md): each phase, and what threads wait for, before and after tuning.
 - [Why the overall top 50 stops once memory is full](full-memory-top-n.md)
 
 ## Reviews and checks
