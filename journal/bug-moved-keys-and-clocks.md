@@ -10,6 +10,6 @@ Found by a reviewer (a model). No fix is possible, and it is no longer silent.
 
 **What was done.** Whenever only producers' timestamps order a key's changes in two partitions, the rejects say so, once for each partition and run of the copier. [The row's origin](origins-of-rows.md) shows that however old the first change is.
 
-**Test.** `test_the_rejects_say_whenever_producers_timestamps_order_a_moved_key`. An expected failure in `test_known_issues_topics.py` asks for the right row.
+**Test.** `test_the_rejects_say_whenever_producers_timestamps_order_a_moved_key`. Such a table [must now declare its order](stopping-wrong-tables.md). Until then there was an expected failure in `test_known_issues_topics.py` asks for the right row.
 
 **Cost.** A move in a backlog under clocks that agree causes the same row in the rejects, although the table is right.

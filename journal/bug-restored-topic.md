@@ -30,7 +30,7 @@ Three cases cannot be mended, because the brokers do not keep the fact.
 
 **A rewrite within an epoch, with no later timestamps.** That takes brokers that have no epochs, or that resume from an image of their memory. The histories may part at any copied offset, and only the messages' contents
 differ. Telling *n* such places apart takes at least a bit for each message, for ever, and a message that is written again with the same bytes cannot be told even so. Copying the whole epoch again would count the shared part twice.
-The last fingerprint does show *that* it happened, and the rejects say so. `tests/known_issues/test_known_issues_topics.py` has the case.
+The last fingerprint does show *that* it happened, and the stream's reads [now stop](stopping-wrong-tables.md). `tests/topics/test_kafka_rewritten_topics.py` has the case.
 
 **A restored topic that is then compacted, with no later timestamps.** If both fingerprinted messages of an epoch are gone, the survivors between them look just as they do on any compacted topic after an outage, so nothing gives cause for a report.
 A later timestamp proves the restore, and the rejects then say so. That epoch was at first always taken for the old one, as a reviewer (a model) noted, and `stretch/tests.rs` now has the case.

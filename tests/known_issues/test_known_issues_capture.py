@@ -1,54 +1,41 @@
-"""Changes that a topic of Debezium's does not show. See journal/bug-debezium-stand-ins.md."""
+"""Ways in which a table still differs from its source while its reads succeed. See journal/stopping-wrong-tables.md."""
 
-import json
-from collections.abc import Sequence
+import contextlib
 
+import psycopg
 import pytest
 
-from support.change_events import new_table
+from support.followed_topics import Changes
 from support.harness import Cluster, Kafka
 from support.stalls import known_wrong, should_be
-from support.topics import Topic
 
-FULL = ", replica_identity = 'full'"
-DECIMAL = {"field": "v", "type": "bytes", "optional": True, "name": "org.apache.kafka.connect.data.Decimal"}
-SCHEMA = {
-    "type": "struct",
-    "fields": [{"field": "after", "type": "struct", "fields": [{**DECIMAL, "parameters": {"scale": "0"}}]}],
+
+def event(made: int, op: str, key: int, value: int | None, mark: str = "false") -> dict[str, object]:
+    source = {"connector": "postgresql", "ts_ms": made, "lsn": made, "snapshot": mark}
+    return {"op": op, "after": {"id": key, "n": 1} | ({} if value is None else {"v": value}), "source": source}
+
+
+FIRST_SNAPSHOT = [event(1, "r", 1, 1, "first"), event(1, "r", 2, 2, "true"), event(1, "r", 3, 3, "last")]
+# For each: options, the topic's values, and the rows that the source is left with.
+UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = {
+    "a second snapshot under the source's own versions": (
+        "version_column = 'n'",
+        [*FIRST_SNAPSHOT, event(2, "r", 2, 2, "first"), event(2, "r", 3, 3, "last")],
+        [(2, 2), (3, 3)],
+    ),
+    "a second snapshot of one row": ("", [*FIRST_SNAPSHOT, event(2, "r", 2, 2, "last")], [(2, 2)]),
+    "a generated column": ("", [event(1, "r", 1, 2, "last"), event(2, "c", 2, None)], [(1, 2), (2, 4)]),
+    "a repeat after a restart": ("", [event(1, "c", 1, 1), event(2, "u", 1, 2), event(1, "c", 1, 1)], [(1, 2)]),
 }
 
 
-def event(made: int, op: str, key: int, value: int | None, lsn: int = 0) -> dict[str, object]:
-    source = {"connector": "postgresql", "ts_ms": made, "lsn": lsn or made, "snapshot": json.dumps(op == "r")}
-    return {"op": op, "before" if op == "d" else "after": {"id": key, "v": value}, "source": source}
-
-
-def flattened(op: str, value: int) -> dict[str, object]:
-    return {"id": 1, "v": value, "__deleted": json.dumps(op == "d"), "__op": op}
-
-
-# For each: options, the topic's values, what the rejects say, and the rows that the source is left with.
-UNSAID: dict[str, tuple[str, Sequence[object], str, list[tuple[int, str]]]] = {
-    "truncated": ("", [event(1, "c", 1, 1), event(2, "c", 2, 2), event(3, "c", 2, 3)], "was truncated", [(2, "3")]),
-    "not a number": ("", [{"schema": SCHEMA, "payload": event(1, "c", 1, None)}], "NaN", [(1, "NaN")]),
-    "deleted between snapshots": ("", [event(1, "r", 1, 1), event(1, "r", 2, 2), event(2, "r", 2, 2)], "another snapshot", [(2, "2")]),
-    "the newcomer leaves": (FULL, [event(1, "c", 1, 1), event(2, "c", 1, 2), event(2, "d", 1, 2, 3)], "seems to be another", [(1, "1")]),
-    "compacted": ("", [event(2, "d", 1, 1), None], "", [(1, "2")]),
-    "flattened and alike": (FULL, [flattened("c", 1), flattened("c", 1), flattened("d", 1)], "inserted twice", [(1, "1")]),
-    "flattened with no op": (FULL, [{"id": 1, "v": v, "__deleted": gone} for v, gone in [(1, "false"), (2, "false"), (1, "true")]], "other values", [(1, "2")]),
-    "a lower version": (", version_column = 'v'", [event(1, "c", 1, 2), event(2, "c", 1, 1), event(2, "d", 1, 2, 3)], "no higher", [(1, "1")]),
-}  # fmt: skip
-
-
-@known_wrong("another source, with other rows, writes the same messages")
+@known_wrong("the table has no proof that it is wrong")
 @pytest.mark.parametrize("case", UNSAID)
-def test_a_table_equals_its_source(cluster: Cluster, kafka: Kafka, case: str) -> None:
-    options, values, words, rows = UNSAID[case]
-    topic, kind = Topic(kafka, partitions=1), "NUMERIC" if case == "not a number" else "INT"
-    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}'"
-    table = new_table(cluster, f"(id INT PRIMARY KEY, v {kind}) WITH ({source}{options})")
-    topic.write([*(it and json.dumps(it) for it in values), "the end"], key=lambda it: None if it else "1")
-    cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(len(values) + 1,)])
-    cluster.await_rows(f"SELECT max(kafka_offset) FROM {table}_rejected", [(len(values),)])
-    assert cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE strpos(error, %s) > 0", [words])
-    should_be(cluster.sql(f"SELECT id, v::text FROM {table} ORDER BY id"), rows)
+def test_a_table_equals_its_source_or_is_stopped(cluster: Cluster, kafka: Kafka, case: str) -> None:
+    options, values, rows = UNSAID[case]
+    topic = Changes(kafka)
+    topic.send([(None, it) for it in values])
+    table = topic.table(cluster, "id INT PRIMARY KEY, n INT, v INT", options)
+    topic.await_copied(cluster, table)
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        should_be(cluster.sql(f"SELECT id, v FROM {table} ORDER BY id"), rows)

@@ -2,17 +2,10 @@
 
 from confluent_kafka import Producer
 
-from support.followed_topics import follow_a_topic_that_grew
 from support.harness import Cluster, eventually
-from support.rewritten_topics import copy_a_topic_that_is_rewritten_within_an_epoch, copy_disks, own_kafka  # noqa: F401
+from support.rewritten_topics import copy_disks, own_kafka  # noqa: F401
 from support.stalls import known_issue, known_wrong, should_be
 from support.topics import COUNTS, PROGRESS, REJECTED, Topic, once_each
-
-
-@known_wrong("only a checksum of every message could show where the two histories part")
-def test_new_records_count_after_a_rewrite_that_changes_neither_epochs_nor_timestamps(tmp_path, own_kafka):
-    counts, _ = copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=0)
-    should_be(counts, once_each(range(40)))
 
 
 @known_wrong("the brokers no longer have those messages")
@@ -49,11 +42,3 @@ def test_a_batch_that_is_too_large_to_expand_stops_no_other(tmp_path, kafka):
         state = lambda: cluster.sql("SELECT source_state FROM skewproof.streams WHERE stream = 's'")
         eventually(lambda: state() == [("failing",)] or cluster.sql(COUNTS) == [(1, 1, 1)])
         assert cluster.sql(COUNTS) == [(1, 1, 1)]
-
-
-@known_wrong("plain rows carry no order but their producers' timestamps")
-def test_a_moved_key_keeps_its_newer_row_although_a_clock_is_slow(cluster, kafka):
-    """See journal/bug-moved-keys-and-clocks.md."""
-    table = follow_a_topic_that_grew(cluster, kafka, 60_000)
-    eventually(lambda: cluster.sql(f"SELECT 1 FROM {table}_rejected WHERE strpos(error, 'clocks disagree') > 0"))
-    should_be(cluster.sql(f"SELECT min(v) FROM {table}"), [(1,)])

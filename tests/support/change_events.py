@@ -9,13 +9,23 @@ import psycopg
 from support.harness import eventually
 from support.topics import Topic
 
+FACTS = {"truncations": "never", "primary_key": "immediate", "timestamps": "ordered", "versions": "rising", "nan": "never"}
+
+
+def declared(statement: str) -> str:
+    """A table that follows a topic vouches for its source in each way of which its statement does not speak."""
+    if not (statement.startswith("CREATE TABLE") and "kafka_topic" in statement):
+        return statement
+    said = statement.replace("key_partition = ", "timestamps = ")
+    return statement.removesuffix(")") + "".join(f", {it} = '{FACTS[it]}'" for it in FACTS if f"{it} = " not in said) + ")"
+
 
 def create(cluster, statement):
     """A broker may hear of a new topic a moment after its creator has."""
 
     def is_created():
         with contextlib.suppress(psycopg.errors.UndefinedObject):
-            cluster.sql(statement)
+            cluster.sql(declared(statement))
             return True
 
     eventually(is_created)

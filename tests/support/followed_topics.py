@@ -5,8 +5,10 @@ import time
 import zlib
 from typing import Any
 
+import psycopg
+
 from support.change_events import new_table
-from support.harness import PATIENCE, Cluster, Kafka
+from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.topics import Topic
 
 
@@ -38,13 +40,26 @@ class Changes(Topic):
         cluster.await_rows(f"SELECT sum(next_sequence) FROM skewproof.producers WHERE stream = '{table}'", [(self.written,)])
 
 
-def follow_a_topic_that_grew(cluster: Cluster, kafka: Kafka, slow_millis: int) -> str:
+def await_stop(cluster: Cluster, name: str, words: str) -> None:
+    """Waits until a read of this relation says, with these words, that one beneath it has been proved wrong."""
+
+    def is_stopped() -> bool:
+        try:
+            cluster.sql(f"SELECT 1 FROM {name}")
+        except psycopg.errors.ObjectNotInPrerequisiteState as error:
+            return "is stopped" in str(error) and words in str(error)
+        return False
+
+    eventually(is_stopped)
+
+
+def follow_a_topic_that_grew(cluster: Cluster, kafka: Kafka, slow_millis: int, options: str = "") -> str:
     """Keys get v = 0 in one partition, and then v = 1 where librdkafka puts them among two, from a clock that is this slow."""
     topic, now = Changes(kafka, partitions=2), int(time.time() * 1000)
     topic.send([(key, {"v": 0}) for key in range(100)], timestamp=now - 1)
     for partition in range(2):
         keys = [key for key in range(100) if zlib.crc32(b"%d" % key) % 2 == partition]
         topic.send([(key, {"v": 1}) for key in keys], partition, timestamp=now - slow_millis)
-    table = topic.table(cluster, "id INT PRIMARY KEY, v INT")
+    table = topic.table(cluster, "id INT PRIMARY KEY, v INT", options)
     topic.await_copied(cluster, table)
     return table

@@ -10,6 +10,7 @@ from contextlib import ExitStack, suppress
 
 import pytest
 
+from support.followed_topics import await_stop
 from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.own_topics import OneCopy
 from support.topics import COUNTS, PROGRESS
@@ -32,7 +33,10 @@ def copy_disks(kafka, topic, source, target):
 
 
 def copy_a_topic_that_is_rewritten_within_an_epoch(directory, kafka, millis_later):
-    """Returns what the stream has of the numbers below 40, and the offsets at which its rejects tell of a rewrite."""
+    """Returns what the stream has of the numbers below 40, and the offsets at which its rejects tell of a rewrite.
+
+    Its reads must have stopped, and are resumed.
+    """
 
     def write(target, numbers, millis):
         for n in numbers:
@@ -57,6 +61,8 @@ def copy_a_topic_that_is_rewritten_within_an_epoch(directory, kafka, millis_late
         cluster.start()
         cluster.await_rows(PROGRESS, [(30, "")])
         told = eventually(lambda: cluster.sql("SELECT kafka_offset FROM s_rejected WHERE error LIKE '%was rewritten%'"))
+        await_stop(cluster, "counts", "was rewritten")
+        cluster.sql("ALTER STREAM s RESUME")
         return cluster.sql(COUNTS), told
 
 

@@ -2,6 +2,7 @@
 
 import json
 
+from support.change_events import create
 from support.harness import Cluster, Kafka
 from support.topics import COUNTS, Topic, once_each
 
@@ -11,7 +12,7 @@ KEYS = 5
 def define(cluster: Cluster, kafka: Kafka) -> None:
     Topic(kafka, 2, name="numbers", settings={"retention.ms": "-1"}).read_into(cluster)
     Topic(kafka, 1, name="changes", settings={"retention.ms": "-1"})
-    cluster.sql("CREATE TABLE followed (id INT PRIMARY KEY, round INT) WITH (kafka_topic = 'changes')")
+    create(cluster, "CREATE TABLE followed (id INT PRIMARY KEY, round INT) WITH (kafka_topic = 'changes')")
 
 
 def send(kafka: Kafka, rounds: range) -> None:
@@ -35,6 +36,10 @@ def check_altering(cluster: Cluster, rounds: int, has_origins: bool) -> None:
     """The table has copied each message once. Every key has changed since the upgrade, so a declaration applies its last again."""
     records = "SELECT records FROM skewproof.streams WHERE stream = 'followed'"
     cluster.await_rows(records, [(rounds * (KEYS + 1),)])
+    undeclared = "SELECT undeclared FROM skewproof.streams WHERE stream = 'followed'"
+    assert cluster.sql(undeclared) == [("truncations, primary_key, timestamps",)]
+    cluster.sql("ALTER TABLE followed SET (truncations = 'never', primary_key = 'immediate', key_partition = 'fixed')")
+    assert cluster.sql(undeclared) == [(None,)]
     cluster.sql("ALTER TABLE followed SET (epoch = 'us')")
     cluster.await_rows(records, [(rounds * (KEYS + 1) + KEYS,)])
     cluster.await_rows("SELECT error LIKE '%earlier release%' FROM followed_rejected", [] if has_origins else [(True,)])

@@ -12,6 +12,7 @@ from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 from support.followed_topics import Changes
 from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.registry import Registry
+from support.topics import COUNTS, once_each
 
 COMPACTED = {"cleanup.policy": "compact", "delete.retention.ms": "0", "min.cleanable.dirty.ratio": "0", "segment.ms": "100"}
 
@@ -97,3 +98,36 @@ def test_a_moved_key_stays_deleted_if_its_tombstone_goes_during_a_second_reading
         topic.send([(5, row(1))])
         topic.await_copied(cluster, table)
         assert cluster.sql(f"SELECT min(id) FROM {table}") == [(2,)]
+
+
+def test_a_topic_that_is_no_longer_compacted_is_not_copied_again(tmp_path: Path, kafka: Kafka) -> None:
+    topic = Changes(kafka, settings=COMPACTED)
+    topic.send([(n, {"n": n}) for n in range(10)])
+
+    def send(key: int) -> None:
+        topic.send([(key, {"n": topic.written})])
+
+    def are_both_ends_gone() -> bool:
+        send(topic.written)
+        found = []
+        for offset in 0, 9:
+            consumer.assign([TopicPartition(topic.name, 0, offset)])
+            found.append(consumer.poll(PATIENCE).offset())
+        return found == [1, 10]
+
+    with Cluster(tmp_path, workers=1) as cluster:
+        topic.read_into(cluster)
+        cluster.await_rows(COUNTS, once_each(range(10)))
+        cluster.stop()
+        send(0)
+        send(9)
+        consumer = Consumer({**topic.connection, "group.id": topic.name, "enable.auto.commit": False})
+        eventually(are_both_ends_gone)
+        consumer.close()
+        policy = ConfigEntry("cleanup.policy", "delete", incremental_operation=AlterConfigOpType.SET)
+        resource = ConfigResource("topic", topic.name, incremental_configs=[policy])
+        topic.admin.incremental_alter_configs([resource])[resource].result()
+        eventually(lambda: topic.admin.describe_configs([resource])[resource].result()["cleanup.policy"].value == "delete")
+        cluster.start()
+        topic.await_copied(cluster, "s")
+        assert cluster.sql(COUNTS) == once_each(range(topic.written))

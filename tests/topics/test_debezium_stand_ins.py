@@ -1,7 +1,6 @@
 """Events that say less than their source did. See journal/bug-debezium-stand-ins.md."""
 
 import json
-import uuid
 from typing import Any
 
 import pytest
@@ -112,18 +111,6 @@ def test_a_key_that_is_inserted_again_after_a_truncation_is_reported(cluster: Cl
     assert table.after(("d", {"id": 1, "v": "b"}, 3)) == []
 
 
-@pytest.mark.parametrize(("options", "is_warned"), [("", True), (", format = 'plain'", False)])
-def test_whoever_makes_a_table_is_told_that_debezium_sends_no_truncation(
-    cluster: Cluster, kafka: Kafka, options: str, is_warned: bool
-) -> None:
-    topic, notices = Followed(cluster, kafka, "TEXT").topic.name, list[str]()
-    source = f"kafka_topic = '{topic}', kafka_brokers = '{kafka.bootstrap}'{options}"
-    with cluster.connect() as connection:
-        connection.add_notice_handler(lambda it: notices.append(it.message_primary))
-        connection.execute(f"CREATE TABLE t_{uuid.uuid4().hex} (id INT PRIMARY KEY) WITH ({source})")
-    assert ["skipped.operations" in it for it in notices] == [True] * is_warned
-
-
 def test_keys_that_are_swapped_through_a_third_leave_nothing_behind(cluster: Cluster, kafka: Kafka) -> None:
     table = Followed(cluster, kafka, "TEXT", ", replica_identity = 'full'")
     table.after(("r", {"id": 1, "v": "a"}, 1), ("r", {"id": 2, "v": "b"}, 1))
@@ -152,12 +139,6 @@ def test_a_column_that_the_source_has_renamed_keeps_its_value(cluster: Cluster, 
     table = Followed(cluster, kafka, "TEXT")
     assert table.after(("r", {"id": 1, "v": "a"}, 1), ("u", {"id": 1, "w": "a"}, 2)) == [(1, "a")]
     table.await_rejects("renamed")
-
-
-def test_a_null_that_may_be_nan_is_applied_and_reported_once(cluster: Cluster, kafka: Kafka) -> None:
-    table = Followed(cluster, kafka, "NUMERIC")
-    assert table.after(("c", {"id": 1, "v": None}, 1), ("c", {"id": 2, "v": None}, 2)) == [(1, None), (2, None)]
-    table.await_rejects("NaN")
 
 
 def test_a_rejected_array_is_applied_once_the_table_vouches_for_it(cluster: Cluster, kafka: Kafka) -> None:

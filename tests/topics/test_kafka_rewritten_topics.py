@@ -6,11 +6,12 @@ import signal
 import struct
 import threading
 import time
+from pathlib import Path
 
 import pytest
 from confluent_kafka import TopicCollection
 
-from support.harness import PATIENCE, Cluster, eventually
+from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.own_topics import OneCopy
 from support.rewritten_topics import (
     Relays,
@@ -118,6 +119,11 @@ def test_a_stream_that_began_many_epochs_after_a_backup_copies_all_that_follows_
 def test_later_records_count_after_a_rewrite_that_changes_no_epoch(tmp_path, own_kafka):
     found = copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=1)
     assert found == (once_each(range(40)), [(10,)])
+
+
+def test_a_stream_stops_after_a_rewrite_that_changes_neither_epochs_nor_timestamps(tmp_path: Path, own_kafka: Kafka) -> None:
+    counts, _ = copy_a_topic_that_is_rewritten_within_an_epoch(tmp_path, own_kafka, millis_later=0)
+    assert counts == once_each([*range(20), *range(29, 40)])
 
 
 def test_new_records_count_after_a_restore_that_keeps_the_epoch_and_takes_no_time(tmp_path, kafka):

@@ -16,7 +16,8 @@ from confluent_kafka import Producer
 from .journal import Journal
 
 TOPIC, PARTITIONS, KEYS = "followed", 2, 30
-TABLE = f"CREATE TABLE IF NOT EXISTS followed (id INT PRIMARY KEY, serial INT) WITH (kafka_topic = '{TOPIC}')"
+FACTS = "truncations = 'never', primary_key = 'immediate', key_partition = 'fixed'"
+TABLE = f"CREATE TABLE IF NOT EXISTS followed (id INT PRIMARY KEY, serial INT) WITH (kafka_topic = '{TOPIC}', {FACTS})"
 
 
 def events(partition: int) -> Iterator[tuple[dict, dict[int, int]]]:

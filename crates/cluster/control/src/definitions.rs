@@ -50,7 +50,7 @@ pub struct Definition {
     pub change: CatalogChange,
     /// Which views it has read from shared views.
     pub sharing: SharingChange,
-    /// The views that it resumes.
+    /// The views, and the streams that read topics, that it resumes.
     pub resumed: Vec<ViewId>,
     /// New views, each with the deployment whose checkpoints it starts from.
     pub heirs: Vec<(ViewId, ViewId)>,
@@ -151,6 +151,7 @@ impl ControlState {
         }
         for &view in &definition.resumed {
             self.accept_gap(view);
+            self.accept_proofs(view);
             if let Some(provider) = self.provider(view) {
                 self.resume(provider.view.id);
             }

@@ -96,6 +96,8 @@ pub enum Command {
     /// The versions that the named gateway may still read. This is logged only when the gateway's
     /// heartbeats, which normally carry them, do not reach the leader.
     Hold(Arc<str>, Hold),
+    /// Stops the reads of a relation whose rows are wrong.
+    Distrust(crate::Proof),
     /// Keeps a view for an aggregate that is read again and again.
     Keep(Box<NewKept>),
     /// Notes that the kept view with this id is still in use.

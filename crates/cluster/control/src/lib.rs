@@ -30,6 +30,7 @@ mod commits;
 mod definitions;
 mod deployments;
 mod derived;
+mod distrust;
 mod entry;
 mod eras;
 mod format;
@@ -83,6 +84,7 @@ pub use commits::{Commit, Commits, Reads, STAGE_LIFETIME_MICROS, StageId, Target
 pub use definitions::{Definition, Definitions, OUTCOME_UNKNOWN, OUTDATED};
 pub use deployments::Deployments;
 pub use derived::DerivedRows;
+pub use distrust::Proof;
 pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
 };

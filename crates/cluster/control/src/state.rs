@@ -101,6 +101,9 @@ pub struct ControlState {
     pub(crate) announcements: crate::announcements::Announcements,
     /// Who has created which views.
     pub owners: Arc<Owners>,
+    /// Which relations have been proved wrong.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) proofs: crate::distrust::Proofs,
     /// Which views are read from shared views.
     pub(crate) sharing: Arc<Sharing>,
     /// The views that are kept for aggregates which are read again and again.
@@ -361,6 +364,10 @@ impl ControlState {
             }
             Command::Resume(report) => {
                 self.withdraw_loss(report);
+                Ok(())
+            }
+            Command::Distrust(proof) => {
+                self.distrust(proof);
                 Ok(())
             }
             Command::Keep(new) => {

@@ -31,13 +31,19 @@ impl ViewHealth {
         let provider = state.provider(view)?;
         let owner = state.owners.of(view).map(|owner| owner.name.clone());
         let history_from_micros = state.history_from_micros(provider);
-        let (state, reason) = state.view_state(provider);
+        let (state, reason) = match crate::distrust::why_wrong(state, view) {
+            Some(why) => (ViewState::Suspended, Some(why)),
+            None => {
+                let (state, reason) = state.view_state(provider);
+                (state, reason.map(String::from))
+            }
+        };
         Some(Self {
             state,
             owner,
             history_from_micros,
             shared: (provider.view.id != view).then(|| provider.view.name.clone()),
-            reason: reason.map(String::from),
+            reason,
             status: status.and_then(|status| status.views.get(&provider.view.id).copied()),
         })
     }
@@ -60,8 +66,10 @@ pub(crate) fn detached(state: &ControlState, view: &View) -> Option<SqlError> {
     lagging(state, view)
 }
 
-/// Fails if `view` lacks records at the newest version of `state`, after a wrong jump of the clocks.
+/// Fails if `view` lacks records at the newest version of `state`, after a wrong jump of the clocks, or if
+/// a relation beneath it has been proved wrong.
 pub(crate) fn check_no_gap(state: &ControlState, view: &View) -> Result<(), SqlError> {
+    crate::distrust::check(state, view.id)?;
     let gap = state.provider(view.id).and_then(|it| state.gap_under(it));
     gap.map_or(Ok(()), |(name, micros)| {
         let message = format!(

@@ -74,7 +74,7 @@ pub enum SourceState {
     Behind,
     /// No gateway has said that it copies some of the partitions.
     Unknown,
-    /// A gateway cannot read the topic.
+    /// A gateway cannot read the topic, or what has been copied is known to be wrong.
     Failing,
 }
 
@@ -115,7 +115,10 @@ impl Client {
         &self,
         defined: &Defined,
     ) -> Result<Option<TopicStart>, SqlError> {
-        (defined.stream.iter()).try_for_each(|stream| stream.check_captured_version())?;
+        if let Some(stream) = &defined.stream {
+            stream.check_captured_version()?;
+            stream.check_declarations(None)?;
+        }
         let topic = (defined.stream.as_ref()).and_then(|stream| stream.topic.clone());
         let topic = match defined.sink.as_ref().map(|it| &it.destination) {
             Some(skewproof_query::Destination::Topic(topic)) => Some(Topic::clone(topic)),
@@ -178,7 +181,16 @@ impl Snapshot {
         let tallies = (tallies.ok().and_then(Result::ok)).filter(|_| self.version() > 0);
         let status = status.ok().and_then(Result::ok);
         let now = self.client.0.endpoint.host().wall_micros();
-        let streams = assess(&self.catalog(), tallies.as_ref(), status.as_ref(), now);
+        let mut streams = assess(&self.catalog(), tallies.as_ref(), status.as_ref(), now);
+        for health in &mut streams {
+            let why = self.pin.state.why_distrusted(health.stream.id);
+            if let Some((source, why)) = health.source.as_mut().zip(why) {
+                source.state = SourceState::Failing;
+                source
+                    .error
+                    .get_or_insert_with(|| format!("its reads are stopped: {why}"));
+            }
+        }
         (status, streams)
     }
 }

@@ -22,11 +22,11 @@ use std::sync::{Arc, Mutex};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use rdkafka::consumer::Consumer;
-use skewproof_gateway::Client;
-use skewproof_input::{Producer, Progress, Records, Refusal};
+use skewproof_gateway::{Client, Proof};
+use skewproof_input::{Producer, Progress, Records, Refusal, TopicNote};
 use skewproof_net::{CopyProgress, Copying, lock};
 use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
@@ -36,7 +36,7 @@ use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
 use crate::feed::Feed;
 use crate::gathering::{Gathering, Partition};
-use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
+use crate::lag::{Ends, Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::Lookups;
 use crate::origins::Ledger;
 use crate::overlap::{self, Overlap};
@@ -45,7 +45,8 @@ use crate::registered::Transcoder;
 use crate::rows::{Reads, TableReads};
 use crate::sequence::Sequence;
 use crate::settling::{Settled, Shown, add_origins, settle};
-use crate::stretch::{Stretch, is_granted};
+use crate::snapshots::{self, OMITS_ROWS};
+use crate::stretch::{Finding, Stretch, is_granted, note_of, proof_id};
 use crate::topics::{Access, BROKER_TIMEOUT};
 use crate::{Share, Topics, holes, latest, readings};
 
@@ -57,6 +58,8 @@ const LONGEST_FAILING_SAVE: Duration = Duration::from_secs(10);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 /// A table that lacks some origins [recalls](Ledger::recall) about so many changes, as its release did.
 const RECALLED: u64 = 1 << 18;
+/// How often the brokers are asked whether a topic has become compacted.
+const SETTINGS_INTERVAL: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -219,6 +222,14 @@ impl Copier {
                 }
             })?;
             let mut lookups = Lookups::new(access);
+            let was_compacted = readings::was_compacted(&progress, description.id);
+            if was_compacted {
+                lookups.note_past_compaction();
+            }
+            let note = move || self.note_compaction(access, description);
+            let mut is_noted = was_compacted || (progress.is_empty() && note());
+            let note = move || is_noted = is_noted || note();
+            let _noting = repeat(scope, "settings", SETTINGS_INTERVAL, note)?;
             let (gathering, feed) = self.resume(
                 (access, readers),
                 &mut lookups,
@@ -230,17 +241,8 @@ impl Copier {
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
             let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
-                self.report(if self.client.standstill() > CUT_OFF_AFTER {
-                    Err(anyhow!(
-                        "this gateway learns of no new version from the log"
-                    ))
-                } else if let Some(why) = lock(&self.failing_save).clone() {
-                    Err(anyhow!("its records cannot be saved: {why}"))
-                } else if let Some(partition) = left_out.first() {
-                    Err(anyhow!("partition {partition} has no leader"))
-                } else {
-                    lag.measure(|| saved.borrow().clone())
-                });
+                let measure = |()| lag.measure(|| saved.borrow().clone());
+                self.report(self.check_health(left_out).and_then(measure));
             })?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || {
@@ -250,6 +252,8 @@ impl Copier {
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
             let may_save = |gathering: &mut Gathering| {
+                let newest = ends.borrow().clone();
+                self.check_snapshot(description, gathering, newest, stop)?;
                 Ok(self.settle(description, gathering)?
                     && is_unchanged()?
                     && self.claim_spans(description, gathering, stop)?)
@@ -264,6 +268,66 @@ impl Copier {
             let source = (description, feed, lookups);
             self.copy(source, gathering, (watch, may_save), saved, stop)
         })
+    }
+
+    /// Fails if something keeps it from copying its whole share, although its attempt goes on.
+    fn check_health(&self, left_out: &[i32]) -> Result<()> {
+        if self.client.standstill() > CUT_OFF_AFTER {
+            bail!("this gateway learns of no new version from the log");
+        } else if let Some(why) = &*lock(&self.failing_save) {
+            bail!("its records cannot be saved: {why}");
+        } else if let Some(partition) = left_out.first() {
+            bail!("partition {partition} has no leader");
+        }
+        Ok(())
+    }
+
+    /// Saves a note if the topic is compacted, and says whether it has.
+    fn note_compaction(&self, access: Access, topic: &Description) -> bool {
+        let save = |partition| {
+            let note = Producer::TopicNote(topic.id, partition, TopicNote::WasCompacted.into());
+            let requests = note_of(&self.stream, &note, 1).ok()?;
+            (self.runtime)
+                .block_on(self.client.save_together(requests))
+                .ok()
+        };
+        (self.partitions(topic).next())
+            .is_some_and(|it| holes::is_said_to_be_compacted(access) && save(it).is_some())
+    }
+
+    /// Compares a table with a [snapshot](crate::snapshots) that it has saved whole.
+    fn check_snapshot(
+        &self,
+        topic: &Description,
+        gathering: &mut Gathering,
+        ends: Ends,
+        stop: &Stop,
+    ) -> Result<()> {
+        let saved = gathering.starts();
+        let Some((ledger, shown)) = gathering.ledger.as_mut().zip(self.shown(topic)) else {
+            return Ok(());
+        };
+        let is_saved = |it: &u64| gathering.snapshot.is_saved(*it, holes::now(), ends, &saved);
+        let Some(began) = ledger.unchecked_snapshot().filter(is_saved) else {
+            return Ok(());
+        };
+        if snapshots::omits_a_row(began, &shown)? {
+            let id = proof_id(topic.id, [0, began], OMITS_ROWS);
+            self.distrust([(id, OMITS_ROWS.into())])?;
+        }
+        for (note, value) in ledger.note_checked_snapshot(began) {
+            self.save(&[note_of(&self.stream, &note, value)?], stop);
+        }
+        Ok(())
+    }
+
+    fn distrust(&self, proofs: impl IntoIterator<Item = Finding>) -> Result<()> {
+        for (id, why) in proofs {
+            let relation = self.stream.id;
+            tracing::warn!("the reads of {} are stopped: {why}", self.stream.name);
+            (self.runtime).block_on(self.client.distrust(Proof { relation, id, why }))?;
+        }
+        Ok(())
     }
 
     fn restart_transcoder(&self) -> Result<()> {
@@ -363,6 +427,7 @@ impl Copier {
             let (streams, now) = ([&*self.stream, shown.origins], holes::now());
             add_origins(&mut sorted, ledger, streams, &shown, now.as_millis() as u64)?;
         }
+        self.distrust(sorted.iter_mut().flat_map(|it| it.proofs.drain(..)))?;
         let (bad, mut good): (Vec<_>, Vec<_>) =
             sorted.into_iter().map(|it| (it.bad, it.good)).unzip();
         // A change is skipped if another partition's supersedes it, so both go in one entry.
@@ -471,6 +536,13 @@ impl Copier {
             }
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
+            // A compacted topic's start also moves when later messages have replaced the first ones.
+            if let Some(last) = stretch.missed.filter(|it| *it >= stretch.copied_before)
+                && self.stream.table.is_some()
+                && *tombstone_life == Duration::MAX
+            {
+                stretch.prove(last, last, readings::MISSED);
+            }
             if let Some(past) = pasts.get(&partition).filter(|_| stretch.closes_readings()) {
                 let why = [
                     (!self.topic.has_all_origins).then_some(readings::NOT_RECORDED),

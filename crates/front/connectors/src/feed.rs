@@ -14,7 +14,7 @@ use crate::changes::{KEY_UPDATE_HEADERS, Raw};
 use crate::describe::has_header;
 use crate::merge::{Merge, Waiting};
 use crate::readers::{Reading, offsets_of};
-use crate::registered::Transcoder;
+use crate::registered::{Hints, Transcoder};
 use crate::topics::Access;
 
 /// The brokers are asked where the partitions end no more often than this.
@@ -39,6 +39,7 @@ pub struct Fetched<'a> {
     updates_key: bool,
     /// Why its value could not be turned into JSON.
     pub fault: Option<String>,
+    hints: Hints,
 }
 
 impl<'a> Fetched<'a> {
@@ -54,6 +55,7 @@ impl<'a> Fetched<'a> {
             value: message.payload().map(Cow::from),
             updates_key: KEY_UPDATE_HEADERS.iter().any(|it| has_header(message, it)),
             fault: None,
+            hints: Hints::default(),
             json_key: None,
         }
     }
@@ -71,6 +73,7 @@ impl<'a> Fetched<'a> {
             value: raw.value.map(Cow::from),
             updates_key: raw.updates_key,
             fault: None,
+            hints: Hints::default(),
             json_key: None,
         }
     }
@@ -83,7 +86,7 @@ impl<'a> Fetched<'a> {
             .map(|it| transcoder.value(it))
             .transpose()?
         {
-            Some(Ok(json)) => self.value = Some(json.into()),
+            Some(Ok((json, hints))) => (self.value, self.hints) = (Some(json.into()), hints),
             Some(Err(why)) => self.fault = Some(why),
             None => {}
         }
@@ -98,6 +101,8 @@ impl<'a> Fetched<'a> {
             key: self.json_key.as_deref().or(self.key.as_deref()),
             value: self.value.as_deref(),
             updates_key: self.updates_key,
+            schema: self.hints.schema.as_deref(),
+            hides_nulls: self.hints.hides_nulls,
         }
     }
 

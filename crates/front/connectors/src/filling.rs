@@ -114,8 +114,8 @@ impl<'a> Filler<'a> {
 fn stays_null(column: &str) -> String {
     format!(
         "column \"{column}\" has been renamed, and stays NULL although this change has a value for it, as \
-         later ones may, since a statement may have set it so; to fill it, run ALTER TABLE with SET or \
-         RESET of any option"
+         later ones may, since a statement may have set it so; to fill it, SET or RESET an option such as \
+         nulls, even if that changes nothing"
     )
 }
 

@@ -17,6 +17,7 @@ use crate::origins::Ledger;
 use crate::overlap::Overlap;
 use crate::registered::Transcoder;
 use crate::sequence::Sequence;
+use crate::snapshots::Awaited;
 use crate::stretch::Stretch;
 
 /// Messages are gathered for this long, or until they may take this many bytes once decoded.
@@ -58,6 +59,7 @@ pub struct Gathering {
     pub ledger: Option<Ledger>,
     /// Present while what has been gathered depends on which rows the table has.
     pub hold: Option<Hold>,
+    pub snapshot: Awaited,
 }
 
 impl Gathering {
@@ -69,6 +71,7 @@ impl Gathering {
             voiced: BTreeSet::new(),
             ledger: None,
             hold: None,
+            snapshot: Awaited::default(),
         }
     }
 
@@ -93,18 +96,19 @@ impl Gathering {
                 it.stretch.history.doubt_previous();
             }
             let read = |place| {
-                let mut read = match &mut self.sequence {
-                    None if let Some(why) = &fetched.fault => {
-                        Message::bad(place, fetched.millis, why.clone())
-                            .made_from(fetched.raw().value)
-                    }
-                    None => Message::new(place, fetched.millis, fetched.raw().value)
-                        .into_records(stream, &self.records),
-                    Some(sequence) => sequence.read(place, &fetched)?,
-                };
+                let mut read =
+                    match &mut self.sequence {
+                        None if let Some(why) = &fetched.fault => {
+                            Message::bad(place, fetched.millis, why.clone())
+                                .made_from(fetched.raw().value)
+                        }
+                        None => Message::new(place, fetched.millis, fetched.raw().value)
+                            .into_records(stream, &self.records, fetched.raw().schema),
+                        Some(sequence) => sequence.read(place, &fetched)?,
+                    };
                 read.half = Half::of(fetched.raw()).filter(|_| stream.table.is_some());
-                if let Some(half) = read.half.filter(|it| !unpaired.remove(&it.lsn)) {
-                    unpaired.insert(half.lsn);
+                if let Some(half) = read.half.filter(|it| !unpaired.remove(&it.place)) {
+                    unpaired.insert(half.place);
                 }
                 let suspicion = read.doubts.suspicion.filter(|it| self.voiced.insert(it));
                 read.notice = suspicion.map(Into::into);

@@ -81,6 +81,15 @@ impl Verdict {
     }
 }
 
+/// Why messages around one may have been missed, or count twice.
+#[derive(Clone, Copy)]
+pub enum Doubt {
+    /// The partition's history has visibly changed, and any guess at how may be wrong.
+    Rewritten(&'static str),
+    /// An ordinary fault or a restore explains what is seen, and only a rare coincidence makes that guess wrong.
+    Unlikely(&'static str),
+}
+
 /// What the log holds of one span.
 #[derive(Default)]
 struct Copied {
@@ -119,7 +128,7 @@ pub struct History {
     /// The claims to the spans that have been begun, until they are taken.
     claims: Vec<TopicNote>,
     /// Why messages around the last one may have been missed.
-    doubt: Option<&'static str>,
+    doubt: Option<Doubt>,
 }
 
 impl History {
@@ -147,6 +156,10 @@ impl History {
                 | TopicNote::Unkeyed
                 | TopicNote::FirstDeletion
                 | TopicNote::LatestDeletion
+                | TopicNote::WasCompacted
+                | TopicNote::SnapshotBegan
+                | TopicNote::SnapshotEnded
+                | TopicNote::SnapshotsSettled
                 | TopicNote::Floor(_)
                 | TopicNote::Several(_) => {}
             }
@@ -165,8 +178,13 @@ impl History {
     }
 
     /// Why messages around the one just judged may have been missed, if they may.
-    pub fn take_doubt(&mut self) -> Option<&'static str> {
+    pub fn take_doubt(&mut self) -> Option<Doubt> {
         self.doubt.take()
+    }
+
+    /// The latest span of a leader epoch.
+    pub fn latest_span(&self, epoch: i32) -> Option<Span> {
+        self.spans.keys().rfind(|span| span.epoch == epoch).copied()
     }
 
     /// What a copier that resumes at `start` is likely to look up: the offset of the first message of
@@ -217,10 +235,10 @@ impl History {
                 return Ok(Verdict::Repeat);
             }
             if previous.is_none_or(|it| it.epoch == message.epoch) {
-                self.doubt = Some(
+                self.doubt = Some(Doubt::Rewritten(
                     "the partition was rewritten within a leader epoch: new messages before this \
                  offset were missed if their timestamps were no later than those already copied",
-                );
+                ));
             }
             span = self.begin(message, message.offset, true);
         }
@@ -229,10 +247,10 @@ impl History {
             span.epoch > message.epoch && last.is_some_and(|it| it < message.offset)
         };
         if previous.is_none() && self.spans.iter().any(is_later) {
-            self.doubt = self.doubt.or(Some(
+            self.doubt = self.doubt.or(Some(Doubt::Rewritten(
                 "the partition has gone back to an earlier leader epoch, and has deleted all before this \
                  offset; if it was restored, the new messages there were missed",
-            ));
+            )));
         }
         let numbers = self.next(span)?..number + 1;
         let copied = self.spans.entry(span).or_default();
@@ -286,16 +304,16 @@ impl History {
             // A restored partition could have such a message too, but it would be written later.
             let is_old = |it: Fingerprint| (1..=copied.latest_millis).contains(&it.millis);
             if is_old(message) && is_old(survivor) {
-                self.doubt = Some(
+                self.doubt = Some(Doubt::Unlikely(
                     "deleted messages have come back from this offset on, and are passed over; \
                      if the partition was restored instead, they are missed",
-                );
+                ));
                 return Ok(Some(survivor));
             }
-            self.doubt = Some(
+            self.doubt = Some(Doubt::Rewritten(
                 "the partition was restored, and is copied from this offset on; if deleted \
                  messages have come back instead, they are applied after later ones",
-            );
+            ));
         }
         Ok(None)
     }
@@ -352,7 +370,7 @@ impl History {
     /// Starts a span with this message.
     fn begin(&mut self, message: Fingerprint, floor: u64, is_fork: bool) -> Span {
         let epoch = message.epoch;
-        let used = self.spans.keys().rfind(|span| span.epoch == epoch);
+        let used = self.latest_span(epoch);
         let span = Span {
             epoch,
             generation: used.map_or(0, |span| span.generation + 1),
@@ -458,7 +476,7 @@ fn is_held(
     copied: &Copied,
     message: Fingerprint,
     source: &mut impl Source,
-    doubt: &mut Option<&'static str>,
+    doubt: &mut Option<Doubt>,
 ) -> Result<Option<bool>> {
     let Some(first) = copied.first else {
         return Ok(None);
@@ -490,11 +508,11 @@ fn is_held(
             (is_same || !matches!(found, Found::Deleted)).then_some(is_same)
         }
         _ if is_hidden && !source.may_be_compacted() => {
-            *doubt = Some(
+            *doubt = Some(Doubt::Unlikely(
                 "the partition lacks messages that were copied from it, so it is taken to have been \
                  restored, and is copied from this offset on; if the topic was compacted until lately \
                  instead, some messages count twice",
-            );
+            ));
             Some(false)
         }
         _ => None,

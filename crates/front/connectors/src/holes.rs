@@ -111,20 +111,26 @@ pub fn now() -> Duration {
 
 /// The least time for which the topic keeps a tombstone.
 pub fn tombstone_life(access: Access) -> Duration {
-    let ask = || {
-        let settings = access.topics.settings_for(access.topic).ok()?;
-        let admin: AdminClient<DefaultClientContext> = settings.create().ok()?;
-        let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
-        let topic = [ResourceSpecifier::Topic(&access.topic.name)];
-        let described = futures::executor::block_on(admin.describe_configs(&topic, &options));
-        let config = described.ok()?.pop()?.ok()?;
-        let setting = |name| config.get(name)?.value.as_deref();
-        Some(match setting("cleanup.policy")?.contains("compact") {
-            true => Duration::from_millis(setting("delete.retention.ms")?.parse().ok()?),
-            false => Duration::MAX,
-        })
-    };
-    ask().unwrap_or(USUAL_TOMBSTONE_LIFE)
+    ask_for_tombstone_life(access).unwrap_or(USUAL_TOMBSTONE_LIFE)
+}
+
+/// Whether the brokers say that the topic is compacted.
+pub fn is_said_to_be_compacted(access: Access) -> bool {
+    ask_for_tombstone_life(access).is_some_and(|it| it != Duration::MAX)
+}
+
+fn ask_for_tombstone_life(access: Access) -> Option<Duration> {
+    let settings = access.topics.settings_for(access.topic).ok()?;
+    let admin: AdminClient<DefaultClientContext> = settings.create().ok()?;
+    let options = AdminOptions::new().request_timeout(Some(BROKER_TIMEOUT));
+    let topic = [ResourceSpecifier::Topic(&access.topic.name)];
+    let described = futures::executor::block_on(admin.describe_configs(&topic, &options));
+    let config = described.ok()?.pop()?.ok()?;
+    let setting = |name| config.get(name)?.value.as_deref();
+    Some(match setting("cleanup.policy")?.contains("compact") {
+        true => Duration::from_millis(setting("delete.retention.ms")?.parse().ok()?),
+        false => Duration::MAX,
+    })
 }
 
 /// Whether the topic is compacted, as it is taken to be if the brokers do not say.

@@ -32,12 +32,14 @@ mod message;
 mod origins;
 mod overlap;
 mod precedence;
+mod proofs;
 mod readers;
 mod readings;
 mod registered;
 mod rows;
 mod sequence;
 mod settling;
+mod snapshots;
 mod stretch;
 mod topics;
 

@@ -47,6 +47,11 @@ impl<'a> Lookups<'a> {
         }
     }
 
+    /// Has it take the topic for compacted, since the holes of a compaction stay when the setting goes.
+    pub fn note_past_compaction(&mut self) {
+        self.may_be_compacted = Some(true);
+    }
+
     fn readers(&mut self) -> Result<&Readers> {
         let connect = || Readers::connect(self.access, &SETTINGS);
         let readers = self.readers.take().map_or_else(connect, Ok)?;

@@ -66,6 +66,8 @@ pub struct Message {
     pub is_superseded: bool,
     /// What the rejects say about it, although it is applied.
     pub notice: Option<Cow<'static, str>>,
+    /// Why it [proves](crate::proofs) that its table is wrong, if it does.
+    pub proof: Option<&'static str>,
 }
 
 impl Message {
@@ -103,6 +105,7 @@ impl Message {
             has_moved: false,
             is_superseded: false,
             notice: None,
+            proof: None,
         }
     }
 
@@ -112,10 +115,12 @@ impl Message {
         self
     }
 
-    /// Takes a stream's records out of its value.
-    pub fn into_records(mut self, stream: &Stream, reader: &Records) -> Self {
+    /// Takes a stream's records out of its value, which may have been transcoded from one of this `schema`.
+    pub fn into_records(mut self, stream: &Stream, reader: &Records, schema: Option<&str>) -> Self {
         let Ok(value) = &self.value else { return self };
-        let converted = match reader.read(stream, value) {
+        let documents = schema.and_then(|it| reader.with_documents(stream, value, it));
+        let documents = documents.map(|it| it.map(|json| vec![json.into_bytes().into()]));
+        let converted = match documents.unwrap_or_else(|| reader.read(stream, value)) {
             Ok(all) if all.len() > 1 => {
                 self.records = all.into_iter().map(Cow::into_owned).collect();
                 return self;

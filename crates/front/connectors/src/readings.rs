@@ -15,6 +15,15 @@ pub const NO_LONGER_HELD: &str = "the table has been altered, but the partition 
     again, or take a new snapshot";
 pub const NOT_RECORDED: &str = "the table has been altered, but an earlier release made it, so the rows \
     that have not changed since the upgrade stay as they were; if that matters, make the table again";
+pub const MISSED: &str = "the topic dropped changes before they were copied; write those rows again, or make \
+    the table again from a new snapshot";
+
+/// Whether a stream that has `saved` this progress has ever seen its topic compacted.
+pub fn was_compacted(saved: &[Progress], topic: u128) -> bool {
+    saved.iter().any(|it| {
+        matches!(&it.producer, Producer::TopicNote(id, _, note) if *id == topic && **note == TopicNote::WasCompacted)
+    })
+}
 
 /// What some readings have copied from one partition.
 #[derive(Clone, Copy)]

@@ -9,10 +9,12 @@ use arrow::array::RecordBatch;
 use futures::future::try_join_all;
 use skewproof_gateway::{Client, Hold};
 use skewproof_input::{Producer, Progress};
-use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Type, Value, View};
+use skewproof_query::{
+    Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
+};
 use tokio::runtime::Handle;
 
-use crate::origins::{KeyHash, Origin};
+use crate::origins::{Effect, KeyHash, Origin};
 use crate::settling::{Lookup, Shown};
 
 /// How long the cluster may take to show what it has saved.
@@ -62,16 +64,24 @@ impl Reads<'_> {
             return Ok(0);
         };
         let selection = highest_of(at, &view_of(self.client, self.stream)?);
-        let rows = self.runtime.block_on(self.client.select(&selection))?;
+        let rows = self.select(&selection)?;
         Ok(match rows.first().and_then(|row| row.first()) {
             Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
             _ => 0,
         })
     }
 
+    fn select(&self, selection: &Selection) -> Result<Vec<Row>> {
+        Ok((self.runtime).block_on(self.client.select_even_if_wrong(selection))?)
+    }
+
     fn look_up(&self, view: &Arc<View>, keys: &[&Row], columns: &[usize]) -> Result<Rows> {
         let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
-        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let found = try_join_all(
+            selections
+                .iter()
+                .map(|it| self.client.select_even_if_wrong(it)),
+        );
         let split = |mut key: Row| {
             let values = key.split_off(key.len() - columns.len());
             (key, values)
@@ -96,7 +106,11 @@ impl Reads<'_> {
             ..Selection::all(wide.clone())
         };
         let selections = Vec::from_iter(Selection::lookups(&wide, keys, &[]).map(whole));
-        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let found = try_join_all(
+            selections
+                .iter()
+                .map(|it| self.client.select_even_if_wrong(it)),
+        );
         let mut rows = Rows::new();
         for row in self.runtime.block_on(found)?.into_iter().flatten() {
             ensure!(
@@ -151,6 +165,45 @@ impl Shown for TableReads<'_> {
         let found = (self.reads).look_up(&view, &Vec::from_iter(&keys), &columns)?;
         let read = |row: &Row| Origin::from_row(row).context("an origin cannot be read");
         (keys.iter().map(|key| found.get(key).map(read).transpose())).collect()
+    }
+
+    fn some_keys(&self, most: usize) -> Result<Vec<Row>> {
+        let view = view_of(self.reads.client, self.reads.stream)?;
+        let key = &view.table().context("it is no table")?.key;
+        self.reads.select(&Selection {
+            limit: Some(most),
+            outputs: Vec::from_iter(key.iter().map(|at| Expr::Column(*at, view.columns[*at].ty))),
+            columns: Vec::from_iter(key.iter().map(|at| view.columns[*at].clone())),
+            ..Selection::all(view.clone())
+        })
+    }
+
+    fn has_put_before(&self, millis: u64) -> Result<bool> {
+        let view = view_of(self.reads.client, self.origins)?;
+        let compare = |name: &str, how, number: u64| {
+            let at = view.columns.iter().position(|it| it.name == name);
+            let column = Expr::Column(at.context("the origins lack a column")?, Type::BigInt);
+            let number = Expr::Literal(Value::Int(number.cast_signed()), Type::BigInt);
+            anyhow::Ok(Expr::Call(
+                Operator::Compare(how),
+                vec![column, number],
+                Type::Boolean,
+            ))
+        };
+        let is_before = |name| compare(name, Comparison::Less, millis);
+        let has = |effect| compare("effect", Comparison::Equal, effect as u64);
+        let either = |one, other| Expr::Call(Operator::Or, vec![one, other], Type::Boolean);
+        let conditions = vec![
+            either(has(Effect::Put)?, has(Effect::SparedPut)?),
+            either(is_before("source_millis")?, is_before("snapshot_millis")?),
+            is_before("millis")?,
+        ];
+        let found = self.reads.select(&Selection {
+            filter: Some(Expr::Call(Operator::And, conditions, Type::Boolean)),
+            limit: Some(1),
+            ..Selection::all(view.clone())
+        })?;
+        Ok(!found.is_empty())
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

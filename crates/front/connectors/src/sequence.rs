@@ -10,7 +10,7 @@ use std::sync::Arc;
 use skewproof_input::{Progress, TopicPlace};
 use skewproof_query::{Row, Stream};
 
-use crate::changes::{Change, Changes, Deletion};
+use crate::changes::{Change, Changes, Deletion, TRUNCATED};
 use crate::feed::Fetched;
 use crate::filling::was_renamed;
 use crate::lsn::LsnOrder;
@@ -71,8 +71,14 @@ impl Sequence {
         let message = match self.follow(fetched).transpose()? {
             Err(why) => {
                 let key = self.changes.key_of_bad(fetched.raw());
+                let mut arrival = self.arrival(place, fetched, key);
+                if why == TRUNCATED && !arrival.is_old {
+                    arrival.truncates = true;
+                    (arrival.origin.times.source, arrival.step) =
+                        Changes::place_of_truncation(fetched.raw());
+                }
                 let mut message = Message::bad(place, fetched.millis, why);
-                message.arrival = Some(Box::new(self.arrival(place, fetched, key)));
+                message.arrival = Some(Box::new(arrival));
                 message
             }
             Ok(mut change) => {
@@ -98,7 +104,9 @@ impl Sequence {
         (it.is_insertion, it.step) = (change.is_insertion, change.step);
         (it.is_of_snapshot, it.adds_row) = (change.is_of_snapshot, change.adds_row);
         it.may_share_key = change.may_share_key;
+        it.snapshot_end = change.snapshot_end;
         it.old_row.clone_from(&change.old_row);
+        it.leaving_row.clone_from(&change.leaving_row);
         if self.changes.is_deletion(change) {
             (it.origin.effect, it.slots_needed) = (Effect::Deletion, 0);
         } else if it.is_old {
@@ -149,7 +157,11 @@ impl Sequence {
             is_dated_by_broker: fetched.is_dated_by_broker,
             is_insertion: false,
             is_of_snapshot: false,
+            snapshot_end: None,
+            truncates: false,
             step: None,
+            sharer: None,
+            leaving_row: Vec::new(),
             adds_row: Some(false),
             may_share_key: false,
             old_row: Vec::new(),

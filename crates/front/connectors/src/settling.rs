@@ -13,6 +13,7 @@ use skewproof_query::{Row, Stream, Table};
 use crate::checks::Checks;
 use crate::message::Message;
 use crate::origins::{KeyHash, Ledger, Origin, has_other_writers};
+use crate::proofs;
 use crate::rows::Rows;
 use crate::stretch::{Sorted, batch_of, number};
 
@@ -32,6 +33,12 @@ pub trait Shown {
 
     /// The origin of each of these keys, in their order.
     fn origins(&self, keys: &[KeyHash]) -> Result<Vec<Option<Origin>>>;
+
+    /// The keys of so many rows, or of all if there are fewer.
+    fn some_keys(&self, most: usize) -> Result<Vec<Row>>;
+
+    /// Whether any origin [is a put before](Origin::is_put_before) this time.
+    fn has_put_before(&self, millis: u64) -> Result<bool>;
 
     /// Has the next save enter only if nobody else writes the keys of these records from now on.
     fn hold(&mut self, records: &RecordBatch) -> Result<()>;
@@ -81,7 +88,17 @@ pub fn settle(
         it.is_passed_over = it.key().is_none_or(|key| !rows.contains_key(key));
     }
     messages.retain(|it| !it.is_passed_over);
-    compare_with_rows(messages, table, shown)
+    let settled = compare_with_rows(
+        messages.iter_mut().map(|it| &mut **it).collect(),
+        table,
+        shown,
+    )?;
+    messages.retain(|it| !it.is_passed_over);
+    proofs::find(&mut messages, ledger, table, shown)?;
+    Ok(match messages.iter().any(|it| it.proof.is_some()) {
+        true => Settled::UnlessOvertaken,
+        false => settled,
+    })
 }
 
 /// Most messages are decoded only as they are saved. But what becomes of an old one, or of the other half of an
@@ -107,9 +124,9 @@ fn reject_the_undecodable(messages: &mut [&mut Message], table: &Stream) -> Resu
 fn keep_rows_that_cannot_move(messages: &mut [&mut Message]) {
     let bad = messages.iter().filter(|it| it.is_bad());
     let stuck = bad.filter_map(|it| it.half.filter(|it| !it.is_deletion));
-    let stuck = BTreeSet::from_iter(stuck.map(|it| it.lsn));
+    let stuck = BTreeSet::from_iter(stuck.map(|it| it.place));
     for message in messages.iter_mut().filter(|it| !it.is_bad()) {
-        if (message.half).is_some_and(|it| it.is_deletion && stuck.contains(&it.lsn)) {
+        if (message.half).is_some_and(|it| it.is_deletion && stuck.contains(&it.place)) {
             message.reject(OTHER_HALF.into());
         }
     }

@@ -25,7 +25,7 @@ use skewproof_query::{Row, Stream, to_array};
 
 use crate::agreement::Fingerprint;
 use crate::filling;
-use crate::history::{History, Source, Verdict, place};
+use crate::history::{Doubt, History, Source, Verdict, place};
 use crate::holes::{self, Backlog, Watch};
 use crate::message::{Message, RECORD_BITS};
 use crate::origins::Arrival;
@@ -55,7 +55,13 @@ pub struct Stretch {
     pieces: Vec<Piece>,
     /// Rows for the rejects that stand for no message.
     notices: Vec<Message>,
+    proofs: Vec<Finding>,
+    /// The last offset that was deleted before this reading came to it, if there is one.
+    pub missed: Option<u64>,
 }
+
+/// A [proof](skewproof_gateway::Proof)'s id, and what it says.
+pub type Finding = (u32, String);
 
 /// The part of a stretch that is in one span.
 struct Piece {
@@ -71,6 +77,8 @@ struct Piece {
 pub struct Sorted {
     pub bad: Vec<Records>,
     pub good: Vec<Records>,
+    /// Those that must be logged before either.
+    pub proofs: Vec<Finding>,
     /// For a table, what has become of the messages of each span.
     pub outcomes: Vec<Outcomes>,
     /// The producers of earlier readings, whose numbers it takes.
@@ -147,6 +155,8 @@ impl Stretch {
             position,
             pieces: Vec::new(),
             notices: Vec::new(),
+            proofs: Vec::new(),
+            missed: None,
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
@@ -154,6 +164,7 @@ impl Stretch {
             let (next, last) = (position.offset(), first - 1);
             let notice = format!("offsets {next} to {last} were deleted before they were copied");
             stretch.give_notice(last, notice)?;
+            stretch.missed = Some(last);
         }
         if !stretch.unclosed.is_empty() {
             stretch.position = place(position.epoch() + 1, first)?;
@@ -238,8 +249,17 @@ impl Stretch {
             }
             self.pieces.push(piece);
         }
-        if let Some(doubt) = self.history.take_doubt() {
-            self.give_notice(message.offset, doubt.into())?;
+        let doubt = self.history.take_doubt();
+        if let Some(Doubt::Rewritten(why)) = doubt {
+            // A copier that starts in that span may find the same again, at another offset.
+            let span = self.history.latest_span(message.epoch);
+            let span = span.map_or(0, |it| {
+                u64::from(it.generation) << 32 | it.epoch as u32 as u64
+            });
+            self.prove(message.offset, span, why);
+        }
+        if let Some(Doubt::Rewritten(why) | Doubt::Unlikely(why)) = doubt {
+            self.give_notice(message.offset, why.into())?;
         }
         let alarmed = Vec::from_iter(
             self.watches
@@ -257,6 +277,16 @@ impl Stretch {
         let place = place(self.position.epoch(), offset)?;
         self.notices.push(Message::bad(place, None, notice));
         Ok(())
+    }
+
+    /// Stops the stream's reads. Within a partition, `which` tells this proof from others that say the same.
+    pub fn prove(&mut self, offset: u64, which: u64, why: &str) {
+        let partition = self.partition;
+        let id = proof_id(self.topic, [partition as u64, which], why);
+        (self.proofs).push((
+            id,
+            format!("at offset {offset} of partition {partition}, {why}"),
+        ));
     }
 
     /// Notes that no further message will come from below `offset`.
@@ -285,6 +315,11 @@ impl Stretch {
         for (offset, notice) in Vec::from_iter(self.messages().filter_map(noticed)) {
             self.give_notice(offset, notice.into())?;
         }
+        let proved = |it: &mut Message| Some((it.place, it.proof?));
+        for (place, why) in Vec::from_iter(self.messages().filter_map(proved)) {
+            self.prove(place.offset(), place.number(), why);
+        }
+        sorted.proofs = std::mem::take(&mut self.proofs);
         for notice in std::mem::take(&mut self.notices) {
             let batch = batch_of(rejects, &[notice.as_reject(self.partition, "")])?;
             let (producer, at) = (self.producer(TopicNote::Notices), notice.place.number());
@@ -419,6 +454,16 @@ impl Stretch {
     }
 }
 
+/// The requests that raise a note of a stream's to this value.
+pub fn note_of(stream: &Stream, note: &Producer, value: u64) -> Result<Vec<Records>> {
+    Ok(number(stream, note, &batch_of(stream, &[])?, &[], 0..value))
+}
+
+pub fn proof_id(topic: u128, numbers: [u64; 2], why: &str) -> u32 {
+    let numbers = numbers.map(u64::to_le_bytes).concat();
+    crc32fast::hash(&[&topic.to_le_bytes(), &numbers[..], why.as_bytes()].concat())
+}
+
 /// Whether a stream that has `saved` this progress has kept a claim.
 pub fn is_granted(claim: &Records, saved: &[Progress]) -> bool {
     saved.iter().any(|it| it.producer == claim.producer)
@@ -438,7 +483,11 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
         | TopicNote::CopiedAt
         | TopicNote::Unkeyed
         | TopicNote::FirstDeletion
-        | TopicNote::LatestDeletion => None,
+        | TopicNote::LatestDeletion
+        | TopicNote::WasCompacted
+        | TopicNote::SnapshotBegan
+        | TopicNote::SnapshotEnded
+        | TopicNote::SnapshotsSettled => None,
     }
 }
 

@@ -10,11 +10,12 @@ use rdkafka::ClientConfig;
 use rdkafka::consumer::Consumer;
 use rdkafka::error::RDKafkaErrorCode;
 use skewproof_log::{Brokers, Topic as LogTopic};
-use skewproof_query::{SqlError, Topic, TopicEncoding, TopicStart};
+use skewproof_query::{Keys, SqlError, Topic, TopicEncoding, TopicStart};
 use tokio::runtime::Handle;
 
 use crate::breaks::{Breaks, TopicConsumer};
 use crate::describe::{TopicError, describe};
+use crate::holes::is_said_to_be_compacted;
 use crate::latest::end_of;
 use crate::registered::{RegistrySettings, Transcoder};
 
@@ -125,18 +126,21 @@ impl Topics {
             let always_there = [LogTopic::Control, LogTopic::Input];
             (always_there.iter()).all(|part| describe(&format!("{prefix}-{part}")).is_ok())
         };
+        let access = Access {
+            topics: self,
+            topic,
+            has_large_batches: false,
+        };
+        if topic.spelling.facts.keys == Some(Keys::Deferrable) && is_said_to_be_compacted(access) {
+            let why = "a compacted topic can lose a row that has taken a deferrable key; give the topic \
+                cleanup.policy=delete, or the source an immediate key";
+            return Err(SqlError::new("22023", why));
+        }
         match log_prefix_of(&topic.name).is_some_and(is_log) {
             true => Err(internal(topic)),
             false if topic.start != TopicStart::Latest => Ok(topic.start.clone()),
-            false => {
-                let access = Access {
-                    topics: self,
-                    topic,
-                    has_large_batches: false,
-                };
-                end_of(access, has_left)
-                    .map_err(|it| it.downcast().unwrap_or_else(|it| unreadable(topic, it)))
-            }
+            false => end_of(access, has_left)
+                .map_err(|it| it.downcast().unwrap_or_else(|it| unreadable(topic, it))),
         }
     }
 }

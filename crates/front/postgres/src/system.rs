@@ -86,6 +86,7 @@ pub(crate) const TABLES: &[SystemTable] = &[
             ("source_lag", BigInt),
             ("source_error", Text),
             ("column_slots", Text),
+            ("undeclared", Text),
         ],
         source: RowSource::Streams,
     },
@@ -342,6 +343,10 @@ fn stream(health: &StreamHealth) -> Row {
         known_count(source.and_then(|source| source.lag)),
         (source.and_then(|source| source.error.as_deref())).map_or(Value::Null, text),
         text(&Vec::from_iter(slots).join(" ")),
+        match Vec::from_iter(health.stream.undeclared().iter().map(|it| it.option)) {
+            options if options.is_empty() => Value::Null,
+            options => text(&options.join(", ")),
+        },
     ]
 }
 

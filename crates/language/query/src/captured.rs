@@ -25,7 +25,36 @@ const FLATTENED: [&str; 11] = [
     "__commit_lsn",
 ];
 
+/// Whether Debezium adds a field of this name. A column is read differently for having one.
+fn is_captured(name: &str) -> bool {
+    let name = &*name.to_lowercase();
+    name.starts_with(SOURCE_PREFIX) || LSN.contains(&name) || FLATTENED.contains(&name)
+}
+
 impl Stream {
+    /// Fails if it reads a topic, and one of its columns has gained or lost such a name since it was `old`.
+    pub fn check_captured_names(&self, old: &Self) -> Result<(), SqlError> {
+        for (at, column) in self
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|_| self.topic.is_some())
+        {
+            let before = old.column_in(self.slot(at)).map(|it| &old.columns[it].name);
+            let names = before
+                .filter(|it| **it != column.name)
+                .map(|it| [it, &column.name]);
+            if let Some(name) = names.into_iter().flatten().find(|it| is_captured(it)) {
+                let message = format!(
+                    "no column can be renamed from or to \"{name}\", since that name says how Debezium's \
+                     field is read; give it another name in a view"
+                );
+                return Err(SqlError::new("0A000", message));
+            }
+        }
+        Ok(())
+    }
+
     /// The index of the version column, if this is a table that reads a topic and that column is an LSN.
     pub fn lsn_version(&self) -> Option<usize> {
         let (at, column) = self.version_from_topic()?;
@@ -38,10 +67,8 @@ impl Stream {
         let Some((_, column)) = self.version_from_topic() else {
             return Ok(());
         };
-        let name = &*column.name.to_lowercase();
-        let is_captured =
-            name.starts_with(SOURCE_PREFIX) || LSN.contains(&name) || FLATTENED.contains(&name);
-        if !is_captured || self.lsn_version().is_some() {
+        let field = self.mapping.path_of(&column.name).pop().unwrap_or_default();
+        if !(is_captured(&column.name) || is_captured(field)) || self.lsn_version().is_some() {
             return Ok(());
         }
         let message = format!(

@@ -31,6 +31,7 @@ mod stream;
 mod table;
 mod template;
 mod topic;
+mod undeclared;
 mod union;
 mod view;
 
@@ -55,11 +56,12 @@ pub use records::RecordSearch;
 pub use selection::Selection;
 pub use shared::{Scope, Template};
 pub use skewproof_expr::*;
-pub use spelling::{Decimals, MessageKey, Spelling};
+pub use spelling::{Decimals, Facts, Keys, MessageKey, Spelling, Truncations};
 pub use stream::Stream;
 pub use table::{DELETED, ROW_ID, Table, WITH_ROW_ID};
 pub use template::is_liftable;
 pub use topic::{ChangeFormat, Mark, ORIGINS_SUFFIX, Topic, TopicEncoding, TopicStart};
+pub use undeclared::Undeclared;
 pub use union::{Branch, Input};
 pub use view::{
     Aggregate, Alias, Argument, Function, Lowered, OfValues, Semantics, Shape, Variable,

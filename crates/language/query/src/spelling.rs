@@ -23,6 +23,42 @@ pub struct Spelling {
     pub has_exact_defaults: bool,
     /// `arrays = 'flat'`: no array of texts has several dimensions.
     pub has_flat_arrays: bool,
+    /// What it vouches for. No message is read otherwise for that.
+    pub facts: Facts,
+}
+
+/// What is true of a table's source, [though no message can show it](crate::Undeclared).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Facts {
+    /// `truncations`
+    pub truncations: Option<Truncations>,
+    /// `primary_key`
+    pub keys: Option<Keys>,
+    /// `timestamps = 'ordered'`: a key's later change never has an earlier timestamp.
+    pub has_ordered_timestamps: bool,
+    /// `versions = 'rising'`: a key that is inserted again gets a higher version than it has had.
+    pub has_rising_versions: bool,
+    /// `nan = 'never'`: no `NUMERIC` is NaN or infinite.
+    pub has_no_nan: bool,
+}
+
+/// Why no `TRUNCATE` of a source goes unnoticed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Truncations {
+    /// There is none.
+    Never,
+    /// Debezium sends an event for each.
+    Sent,
+}
+
+/// Whether two rows of a source can have one key for a moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Keys {
+    /// They cannot.
+    Immediate,
+    /// They can.
+    Deferrable,
 }
 
 /// How a number is written in a string.

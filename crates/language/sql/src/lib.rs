@@ -50,7 +50,6 @@ pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
 pub use syntax::{cast, name as folded_name, parameter_position, relation_name};
 pub use tokens::without_secrets;
-pub use topic::warning_about;
 pub use write::{
     Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
 };

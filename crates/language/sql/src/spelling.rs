@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use skewproof_query::{Facts, Keys, Truncations};
 use sqlparser::ast::SqlOption;
 
 use crate::topic::take_string;
@@ -10,7 +11,7 @@ use crate::{
 };
 
 /// These are also the options that `ALTER TABLE` can change.
-pub(crate) const OPTIONS: [&str; 10] = [
+pub(crate) const OPTIONS: [&str; 15] = [
     "format",
     "epoch",
     "fields",
@@ -21,6 +22,19 @@ pub(crate) const OPTIONS: [&str; 10] = [
     "defaults",
     "arrays",
     "key_partition",
+    "truncations",
+    "primary_key",
+    "timestamps",
+    "versions",
+    "nan",
+];
+/// The last of those only vouch for the source, and do not say how a message is read.
+pub(crate) const FACTS: &[&str] = OPTIONS.split_at(9).1;
+const TRUNCATIONS: [(&str, Truncations); 2] =
+    [("never", Truncations::Never), ("sent", Truncations::Sent)];
+const PRIMARY_KEYS: [(&str, Keys); 2] = [
+    ("immediate", Keys::Immediate),
+    ("deferrable", Keys::Deferrable),
 ];
 const MAX_PATH_NAMES: usize = 32;
 const FORMATS: [(&str, ChangeFormat); 4] = [
@@ -56,6 +70,14 @@ pub(crate) fn take(
         has_flat_arrays: take_choice(options, "arrays", &[("flat", ())])?.is_some(),
         has_fixed_keys: take_choice(options, "key_partition", &[("fixed", ())])?.is_some(),
         is_enveloped: None,
+        facts: Facts {
+            truncations: take_choice(options, "truncations", &TRUNCATIONS)?,
+            keys: take_choice(options, "primary_key", &PRIMARY_KEYS)?,
+            has_ordered_timestamps: take_choice(options, "timestamps", &[("ordered", ())])?
+                .is_some(),
+            has_rising_versions: take_choice(options, "versions", &[("rising", ())])?.is_some(),
+            has_no_nan: take_choice(options, "nan", &[("never", ())])?.is_some(),
+        },
     };
     Ok((take_choice(options, "format", &FORMATS)?, spelling))
 }

@@ -2,7 +2,6 @@
 
 use sqlparser::ast;
 
-use crate::definition::Definition;
 use crate::spelling::{self, take_choice};
 use crate::{
     ChangeFormat, Column, Mapping, Spelling, SqlError, Stream, Topic, TopicEncoding, TopicStart,
@@ -109,18 +108,6 @@ impl TopicOptions {
             },
         })
     }
-}
-
-/// What to tell whoever runs a definition, if it makes a table that may follow Debezium.
-pub fn warning_about(definition: &str) -> Option<&'static str> {
-    let source = crate::tokens::split(definition).ok()?.pop()?;
-    let Definition::Stream { topic, table, .. } = source.parse(Definition::parse).ok()?? else {
-        return None;
-    };
-    (table.is_some() && topic.is_given() && topic.format != Some(ChangeFormat::Plain)).then_some(
-        "if Debezium writes this topic, set skipped.operations=none there: by default it sends nothing \
-         for TRUNCATE, so this table would keep those rows",
-    )
 }
 
 /// Removes the option `key`, whose text may hold letters, digits and `punctuation`.

@@ -76,6 +76,14 @@ pub enum TopicNote {
     FirstDeletion,
     /// One more than the latest timestamp among the deletions that a table has applied.
     LatestDeletion,
+    /// The topic has been seen to be compacted. Its value means nothing.
+    WasCompacted,
+    /// When Debezium's latest snapshot began, in milliseconds since 1970.
+    SnapshotBegan,
+    /// When the latest that has ended did so.
+    SnapshotEnded,
+    /// No snapshot that began by this time is to be compared with the table.
+    SnapshotsSettled,
 }
 
 impl Producer {

@@ -104,7 +104,8 @@ fn first_readable(state: &ControlState, provider: ViewId, from: Version) -> Opti
     }
     let mut grids = deployment.grids.iter();
     let grid = grids.find(|it| it.until >= from && state.layout.is_readable(it))?;
-    let has_all_records = state.gap_under(deployment).is_none();
+    let has_all_records =
+        state.gap_under(deployment).is_none() && state.distrusted_under(provider).is_none();
     Some(from.max(grid.from)).filter(|it| *it <= state.head() && has_all_records)
 }
 

@@ -14,7 +14,10 @@ impl Changes {
         let in_value = |format| {
             let Unwrapped { schema, fields } = envelopes::unwrap(raw.value?, &[]).ok()??;
             let row = Event::unchecked_row(fields, &self.stream, format)?;
-            let (written, mut values) = (self.value_schemas.fields(schema).ok()?, none());
+            let (written, mut values) = (
+                self.value_schemas.fields(schema.or(raw.schema)).ok()?,
+                none(),
+            );
             let is_key = |at| table.key.contains(&at);
             self.fill(&mut values, &row, &written, reader, is_key)
                 .ok()?;

@@ -13,9 +13,9 @@ pub const ANOTHER_ROW: &str = "a row leaves this key, but the row here seems to 
     in a compacted topic, update it at the source, or the topic will lose it";
 
 /// What Debezium sends for a large value that an update did not change: in a text, an array of texts,
-/// an hstore (as a map, and as a string of JSON), bytes in base 64, an array of those, and an array of
-/// UUIDs.
-const PLACEHOLDERS: [&str; 8] = [
+/// an hstore (as a map, and as a string of JSON), bytes in base 64 and an array of those (each also as it is
+/// once transcoded), and an array of UUIDs.
+const PLACEHOLDERS: [&str; 10] = [
     r#""__debezium_unavailable_value""#,
     r#"["__debezium_unavailable_value"]"#,
     r#"{"__debezium_unavailable_value":"__debezium_unavailable_value"}"#,
@@ -23,6 +23,8 @@ const PLACEHOLDERS: [&str; 8] = [
     r#""{\"__debezium_unavailable_value\":\"__debezium_unavailable_value\"}""#,
     r#""X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
     r#"["X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="]"#,
+    r#""\u005819kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==""#,
+    r#"["\u005819kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ=="]"#,
     r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#,
 ];
 /// In an array of integers, it sends these bytes.

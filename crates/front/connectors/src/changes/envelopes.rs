@@ -3,17 +3,18 @@
 use std::collections::BTreeMap;
 
 use serde_json::value::RawValue;
-use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table};
+use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table, Type, Value};
 
 use super::paths::{self, by_columns};
 use super::values::Writer;
 use crate::origins::Step;
 use crate::precedence::SourceTime;
+use crate::snapshots::SnapshotEnd;
 
 /// What Debezium's flattening can add to a row. Both are always strings.
 const FLATTENED_DELETION: &str = "__deleted";
 const FLATTENED_OP: &str = "__op";
-const TRUNCATED: &str = "the source table was truncated, and its earlier rows stay here; delete \
+pub const TRUNCATED: &str = "the source table was truncated, and its earlier rows stay here; delete \
     just those, or make the table again from a new snapshot in a new topic";
 const ROW_OR_EVENT: &str =
     "the value may be a row or a change event; say format = 'plain' or format = 'debezium'";
@@ -62,6 +63,7 @@ impl<'a> Event<'a> {
             |has: &dyn Fn(&str) -> bool| has("op") && (has("before") || has("after"));
         match format {
             Some(ChangeFormat::Debezium) => Self::of_debezium(&value, stream, table),
+            None if is_truncation(&value, table) => Err(TRUNCATED.into()),
             None if looks_like_event(&|name| value.contains_key(name)) => {
                 let may_be_row = value.keys().all(|name| is_column(table, name))
                     || (is_column(table, "op") && has_key(&value, table));
@@ -77,6 +79,17 @@ impl<'a> Event<'a> {
                     event => checked.and(event),
                 }
             }
+        }
+    }
+
+    /// With no more than where it was made, which is all that a truncation's event says.
+    pub fn without_row(value: &Object<'a>) -> Self {
+        Self {
+            op: Op::Delete,
+            writer: Writer::Debezium,
+            row: Object::new(),
+            before: None,
+            source: value.get("source").copied(),
         }
     }
 
@@ -137,8 +150,9 @@ impl<'a> Event<'a> {
             _ if is_marked.contains(&true) => Writer::Debezium,
             _ => Writer::Either,
         };
-        let is_deletion =
-            json(FLATTENED_DELETION).trim_matches('"') == "true" || json(DELETED) == "true";
+        // Beside Debezium's own marks, `_deleted` is a column of the source.
+        let is_deletion = is_true(json(FLATTENED_DELETION))
+            || (json(DELETED) == "true" && !is_marked.contains(&true));
         let op = match writer {
             _ if is_deletion => Op::Delete,
             Writer::Debezium => op_in(&row, FLATTENED_OP)?.unwrap_or(Op::Put),
@@ -164,6 +178,10 @@ impl<'a> Event<'a> {
 
     pub fn source(&self) -> Object<'a> {
         (self.source.and_then(|it| object(it.get().as_bytes()))).unwrap_or_default()
+    }
+
+    pub fn is_flattened(&self) -> bool {
+        self.row.contains_key(FLATTENED_OP)
     }
 
     /// Whether it says what was done, as a flattened row does only with `__op`.
@@ -197,6 +215,16 @@ impl<'a> Event<'a> {
             && self
                 .source_field("snapshot")
                 .is_some_and(|it| it != "\"incremental\"")
+    }
+
+    /// Which end of its table's snapshot it is, if any. A lone row is marked only as the last.
+    pub fn snapshot_end(&self) -> Option<SnapshotEnd> {
+        let mark = (self.op == Op::Read).then(|| self.source_field("snapshot"))??;
+        match mark.trim_matches('"') {
+            "first" | "first_in_data_collection" => Some(SnapshotEnd::First),
+            "last" | "last_in_data_collection" => Some(SnapshotEnd::Last),
+            _ => None,
+        }
     }
 
     pub fn step(&self) -> Option<Step> {
@@ -247,8 +275,13 @@ impl<'a> Event<'a> {
             && !self.is_of_simple_source()
     }
 
+    /// A flattened row need not name its connector, but only PostgreSQL's has a number called `lsn`.
     pub fn is_of_postgresql(&self) -> bool {
-        self.source_field("connector") == Some("\"postgresql\"")
+        let has_lsn = || (self.source_field("lsn")).is_some_and(|it| it.parse::<u64>().is_ok());
+        match self.source_field("connector") {
+            Some(connector) => connector == "\"postgresql\"",
+            None => self.source.is_none() && self.writer == Writer::Debezium && has_lsn(),
+        }
     }
 
     /// The JSON of one field of the source, which flattening may have put in the row.
@@ -261,6 +294,18 @@ impl<'a> Event<'a> {
                 .get(),
         )
     }
+}
+
+/// A converter that leaves out nulls gives such an event neither `before` nor `after`.
+fn is_truncation(value: &Object, table: &Table) -> bool {
+    value.get("op").is_some_and(|it| it.get() == "\"t\"")
+        && value.contains_key("source")
+        && !is_column(table, "op")
+}
+
+fn is_true(json: &str) -> bool {
+    let parsed = || Value::parse(json.trim_matches('"'), Type::Boolean);
+    !json.is_empty() && parsed().is_ok_and(|it| it == Value::Boolean(true))
 }
 
 fn op_in(fields: &Object, name: &str) -> Result<Option<Op>, String> {

@@ -11,7 +11,8 @@ use skewproof_query::{Column, MessageKey, Row, TopicEncoding, Type, Value};
 use super::doubts::Identity;
 use super::envelopes::{Event, Object, Op, field, object, position, without_prefix, wrapped};
 use super::paths::by_columns;
-use super::values::{Reader, Writer, is_json, text};
+use super::schema::{Fields, described};
+use super::values::{Reader, Writer, is_blank, is_json, text};
 use super::{Changes, Values, to_json};
 use crate::registered::KEY_ENVELOPE;
 
@@ -30,6 +31,8 @@ const MAY_CHANGE_KEY: &str = "this may be an update of the table's key, which is
 const MADE_UP_KEY: &str = "the deletion's key is not in the message's key, and may be made up; unless \
     the event is a repeat, give this table the source's primary key, or say replica_identity = 'full' \
     and give the source table REPLICA IDENTITY FULL";
+const BLANK_KEY: &str = "the deletion's key may be made up, since its row has other values; if the source has \
+    REPLICA IDENTITY USING INDEX, give it DEFAULT or FULL and take a new snapshot, or else delete the row here";
 const WIDER_KEY: &str = "the message's key has more columns than this table's, and the row here differs \
     in them, so it stays; give this table the source's primary key";
 
@@ -174,6 +177,48 @@ impl Changes {
             needs_row: true,
             otherwise,
         }))
+    }
+
+    /// A flattened update has no old row. If its source has no key either, only a row shows that it keeps ours.
+    pub(super) fn identity_without_key(&self, event: &Event) -> Option<Identity> {
+        let is_doubted = event.op == Op::Update && event.is_flattened() && !self.ignores_keys();
+        is_doubted.then_some(Identity {
+            source_key: Vec::new(),
+            needs_row: true,
+            otherwise: MAY_CHANGE_KEY,
+        })
+    }
+
+    /// Under `REPLICA IDENTITY USING INDEX`, Debezium makes up a deletion's key, even in the message's key. So a
+    /// key of zeros means its own row only if that has the real values of the `leaving` one.
+    pub(super) fn identity_under_blank_key(
+        &self,
+        deletion: &Event,
+        fields: &Fields,
+        values: &Values,
+        leaving: &[(usize, Value)],
+    ) -> Option<Identity> {
+        let is_blank_at = |at: &usize| values[*at].as_deref().is_some_and(is_blank);
+        let is_doubted = self.table().key.iter().all(is_blank_at) && deletion.is_of_postgresql();
+        let is_real = |(at, _): &&(usize, Value)| {
+            let column = &self.table().columns[*at];
+            let default =
+                described(&self.stream, fields, &column.name).and_then(|it| it.default.as_ref());
+            field(&deletion.row, column)
+                .is_some_and(|json| !is_blank(json) && json.parse().ok().as_ref() != default)
+        };
+        let is_wanted = is_doubted && !self.has_whole_rows(deletion);
+        let source_key = Vec::from_iter(
+            leaving
+                .iter()
+                .filter(|it| is_wanted && is_real(it))
+                .cloned(),
+        );
+        (!source_key.is_empty()).then_some(Identity {
+            source_key,
+            needs_row: true,
+            otherwise: BLANK_KEY,
+        })
     }
 
     /// Fails if an update shows that it gives its row another key.

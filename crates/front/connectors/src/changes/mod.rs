@@ -36,11 +36,15 @@ use std::sync::Arc;
 use skewproof_query::{ChangeFormat, SOURCE_PREFIX, Stream, Table, Topic, Type, Value};
 
 pub use self::doubts::{ANOTHER_ROW, Doubts};
+pub use self::envelopes::TRUNCATED;
 use self::envelopes::{Event, Object, Op, Unwrapped};
 pub use self::key_updates::Half;
 pub use self::records::Records;
 use self::schema::{Fields, Schemas};
 use self::values::{Reader, Writer, Written};
+use crate::origins::Step;
+use crate::precedence::SourceTime;
+use crate::snapshots::SnapshotEnd;
 
 /// Debezium gives these headers to the deletion and the insertion that make up an update of a key.
 pub const KEY_UPDATE_HEADERS: [&CStr; 2] = [c"__debezium.newkey", c"__debezium.oldkey"];
@@ -51,12 +55,15 @@ const VERSIONLESS_TOMBSTONE: &str = "a tombstone has no version, and no deletion
 type Values<'a> = Vec<Option<Cow<'a, str>>>;
 
 /// A message as the topic has it.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Raw<'a> {
     pub key: Option<&'a [u8]>,
     pub value: Option<&'a [u8]>,
     /// Whether it has one of the [`KEY_UPDATE_HEADERS`].
     pub updates_key: bool,
+    /// These two are its [hints](crate::registered::Hints).
+    pub schema: Option<&'a str>,
+    pub hides_nulls: bool,
 }
 
 /// What a message does to a table.
@@ -67,18 +74,21 @@ pub struct Change<'a> {
     /// The event's LSN, if it has one and that is the table's version column.
     pub lsn: Option<u64>,
     /// When the source made it, if the event says so.
-    pub source_time: Option<crate::precedence::SourceTime>,
+    pub source_time: Option<SourceTime>,
     /// Whether the source says that the key had no row before.
     pub is_insertion: bool,
     /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
     pub is_of_snapshot: bool,
-    pub step: Option<crate::origins::Step>,
+    pub snapshot_end: Option<SnapshotEnd>,
+    pub step: Option<Step>,
     /// Whether it adds a row to its source. `None` if its topic does not tell insertions from updates.
     pub adds_row: Option<bool>,
     /// Whether it has no step, although its source may have deferrable keys.
     pub may_share_key: bool,
     /// Some values of the row that Debezium deletes, by column, unless it may have made them up.
     pub old_row: Vec<(usize, Value)>,
+    /// The same even if it may have. It has not if several rows have had the key.
+    pub leaving_row: Vec<(usize, Value)>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -159,18 +169,30 @@ impl Changes {
             true => format!("a row is missing under its new key: {why}"),
             false => why,
         };
+        if raw.hides_nulls && event.op != Op::Delete {
+            self.check_for_hidden_nulls(&event)
+                .map_err(with_its_effect)?;
+        }
         let step = event.step();
         Ok(Some(Change {
             source_time: event.source_time(),
             is_insertion: event.op == Op::Insert && !updates_key,
             is_of_snapshot: event.is_of_snapshot(),
+            snapshot_end: event.snapshot_end(),
             step,
             adds_row: event.adds_row(),
             may_share_key: step.is_none() && event.may_have_deferrable_keys(),
             ..self
-                .read(&event, schema, raw.key, updates_key)
+                .read(&event, schema.or(raw.schema), raw.key, updates_key)
                 .map_err(with_its_effect)?
         }))
+    }
+
+    /// When the source made the truncation that a message tells of, and its step.
+    pub fn place_of_truncation(raw: Raw) -> (Option<SourceTime>, Option<Step>) {
+        let value = raw.value.and_then(|it| envelopes::unwrap(it, &[]).ok()?);
+        let event = value.map(|it| Event::without_row(&it.fields));
+        event.map_or((None, None), |it| (it.source_time(), it.step()))
     }
 
     fn read_tombstone<'a>(&self, key: Option<&'a [u8]>) -> Result<Change<'a>, String> {
@@ -235,10 +257,17 @@ impl Changes {
             if is_deletion && doubts.identity.is_none() {
                 doubts.identity = self.wider_identity(key);
             }
+        } else {
+            doubts.identity = self.identity_without_key(event);
         }
-        let mut old_row = Vec::new();
+        let (mut old_row, mut leaving_row) = (Vec::new(), Vec::new());
         if is_deletion && event.writer == Writer::Debezium {
-            old_row = self.old_row(event, &fields);
+            let is_whole;
+            (leaving_row, is_whole) = self.old_row(event, &fields);
+            old_row.extend(leaving_row.iter().filter(|_| is_whole).cloned());
+        }
+        if is_deletion && doubts.identity.is_none() {
+            doubts.identity = self.identity_under_blank_key(event, &fields, &values, &leaving_row);
         }
         if updates_key && event.is_of_postgresql() {
             doubts.old_row.clone_from(&old_row);
@@ -256,6 +285,7 @@ impl Changes {
             Some(&at) if updates_key => Err(doubts::unclear_null(&table.columns[at].name)),
             _ => Ok(Change {
                 old_row,
+                leaving_row,
                 ..self.finish(values, is_deletion, doubts)?
             }),
         }
@@ -365,10 +395,12 @@ impl Changes {
             source_time: None,
             is_insertion: false,
             is_of_snapshot: false,
+            snapshot_end: None,
             step: None,
             adds_row: Some(false),
             may_share_key: false,
             old_row: Vec::new(),
+            leaving_row: Vec::new(),
             values,
             doubts,
         })

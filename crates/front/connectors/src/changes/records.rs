@@ -6,12 +6,12 @@ use std::borrow::Cow;
 
 use serde_json::value::RawValue;
 use skewproof_http::COLUMN_MARK;
-use skewproof_query::Stream;
+use skewproof_query::{Column, Stream, Type};
 
 use super::envelopes::{Object, is_struct, object, position, without_prefix, wrapped};
 use super::paths::{self, by_columns};
 use super::schema::{Fields, Schemas, written};
-use super::values::{Reader, Writer};
+use super::values::{Reader, Writer, Written};
 use crate::message::RECORD_BITS;
 
 const MAX_RECORDS: usize = 1 << RECORD_BITS;
@@ -36,6 +36,25 @@ impl Records {
             .into_iter()
             .map(|it| self.record(stream, it))
             .collect()
+    }
+
+    /// The JSON of a transcoded value's record, if its `schema` says that a string holds a document for a column.
+    pub fn with_documents(
+        &self,
+        stream: &Stream,
+        value: &[u8],
+        schema: &str,
+    ) -> Option<Result<String, String>> {
+        let fields = self.0.fields(Some(schema)).ok()?;
+        let takes_document = |it: &Column| {
+            it.ty == Type::Jsonb && written(stream, &fields, &it.name) == Some(Written::Document)
+        };
+        let row = stream
+            .columns
+            .iter()
+            .any(takes_document)
+            .then(|| object(value))??;
+        Some(convert(stream, row, &fields))
     }
 
     fn record<'a>(&self, stream: &Stream, json: &'a [u8]) -> Result<Cow<'a, [u8]>, String> {

@@ -18,7 +18,7 @@ pub type Fields = BTreeMap<String, Field>;
 pub struct Field {
     pub written: Written,
     pub is_optional: bool,
-    /// What Kafka's converter writes in place of its null, unless it is told not to.
+    /// What Kafka's converter writes in place of its null, unless it is told not to, or what Debezium makes up.
     pub default: Option<serde_json::Value>,
 }
 
@@ -119,7 +119,7 @@ impl Schema {
         Field {
             written: self.written(),
             is_optional: self.optional,
-            default: self.default.clone().filter(|_| self.optional),
+            default: self.default.clone(),
         }
     }
 
@@ -147,6 +147,7 @@ impl Schema {
             _ if self.r#type == "array" => Written::Array {
                 has_texts: self.items.as_ref().is_some_and(|it| it.r#type == "string"),
             },
+            _ if self.r#type == "float" => Written::Single,
             _ if self.r#type == "bytes" => Written::Bytes,
             _ => Written::Plainly,
         }

@@ -4,6 +4,7 @@
 //! from a source that really has that value, so only the table's definition can vouch for it.
 
 use serde_json::Value as Json;
+use serde_json::value::RawValue;
 use skewproof_query::{Column, Decimals, Type};
 
 use super::Changes;
@@ -12,7 +13,9 @@ use super::schema::{Field, Fields, described};
 use super::values::{Writer, Written, is_number};
 
 const DEFAULT_OR_NULL: &str = "may stand for NULL, since it is the column's default; give Kafka's \
-    converter replace.null.with.default=false, and say defaults = 'exact'";
+    converter and any flattening replace.null.with.default=false, and say defaults = 'exact'";
+const ZERO_OR_NULL: &str = "may stand for NULL, which Protobuf leaves out; give the converter \
+    optional.for.nullables=true or, if the source has no NULL there, say defaults = 'exact'";
 const TEXTS_OR_ROWS: &str = "may stand for an array of several dimensions, which Debezium cannot \
     send; if the source has none, say arrays = 'flat'";
 const UNIT_OF_ITS_TYPE: &str = "has the unit of its source column's type, which may be days, and \
@@ -20,14 +23,16 @@ const UNIT_OF_ITS_TYPE: &str = "has the unit of its source column's type, which 
     such column, as in epoch = 'a=ms, b=us'";
 const NULL_OR_NAN: &str = "this change is applied with NULL for a NUMERIC, as later ones may be, but \
     Debezium also sends that for NaN and the infinities; give it decimal.handling.mode=string and say \
-    decimals = 'digits' or, if the source has none, say nulls = 'exact'";
+    decimals = 'digits' or, if the source has none, say nan = 'never'";
 
 impl Changes {
     /// Fails if a value of a new row may not be its source's.
     pub(super) fn check_for_stand_ins(&self, event: &Event, fields: &Fields) -> Result<(), String> {
         let spelling = &self.topic().spelling;
-        let doubts_defaults =
-            !spelling.has_exact_defaults && fields.values().any(|it| it.default.is_some());
+        let doubts_defaults = !spelling.has_exact_defaults
+            && fields
+                .values()
+                .any(|it| it.is_optional && it.default.is_some());
         let doubts_arrays = !(spelling.has_flat_arrays || spelling.has_exact_nulls);
         let doubts_units = fields.is_empty() && self.stream.mapping.epoch.others.is_some();
         for (name, json) in event.row.iter().filter(|_| event.writer != Writer::Plain) {
@@ -60,6 +65,18 @@ impl Changes {
         Ok(())
     }
 
+    /// Fails if a new row in Protobuf has a value that may stand for NULL.
+    pub(super) fn check_for_hidden_nulls(&self, event: &Event) -> Result<(), String> {
+        let is_doubted = |(name, json): &(&String, &&RawValue)| {
+            matches!(json.get(), "0" | "0.0" | "\"\"" | "false")
+                && self.column_named(name).is_some_and(|it| it.nullable)
+                && !self.topic().spelling.has_exact_defaults
+        };
+        (event.row.iter().find(is_doubted)).map_or(Ok(()), |(name, json)| {
+            Err(format!("column \"{name}\": {json} {ZERO_OR_NULL}"))
+        })
+    }
+
     /// What is said of a new row whose value may be a stand-in, but is too common to be rejected.
     pub(super) fn suspicion(&self, event: &Event, fields: &Fields) -> Option<&'static str> {
         let is_in_bytes = |name: &str| match described(&self.stream, fields, name) {
@@ -71,6 +88,7 @@ impl Changes {
             matches!(ty, Some(Type::Decimal { .. } | Type::Numeric)) && is_in_bytes(name)
         };
         let is_suspect = self.reader(event.writer).doubts_nulls()
+            && !self.topic().spelling.facts.has_no_nan
             && (event.row.iter()).any(|(name, json)| json.get() == "null" && may_be_nan(name))
             && event.is_of_postgresql();
         is_suspect.then_some(NULL_OR_NAN)
@@ -84,7 +102,8 @@ impl Changes {
 
 impl Field {
     pub(super) fn is_default(&self, json: &str) -> bool {
-        (self.default.as_ref()).is_some_and(|it| json.parse::<Json>().is_ok_and(|json| json == *it))
+        (self.default.as_ref().filter(|_| self.is_optional))
+            .is_some_and(|it| json.parse::<Json>().is_ok_and(|json| json == *it))
     }
 }
 

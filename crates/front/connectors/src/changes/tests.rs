@@ -24,6 +24,7 @@ fn raw<'a>(key: Option<&'a str>, value: Option<&'a str>) -> Raw<'a> {
         key: key.map(str::as_bytes),
         value: value.map(str::as_bytes),
         updates_key: false,
+        ..Raw::default()
     }
 }
 

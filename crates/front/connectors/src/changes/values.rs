@@ -14,6 +14,8 @@ use skewproof_query::{
     ChangeFormat, Column, Decimals, EpochUnit, Spelling, Stream, TopicEncoding, Type, Value,
 };
 
+use crate::registered::BEYOND_THE_CALENDAR;
+
 /// No decimal that a column can hold takes more, unless it has thousands of trailing zeros.
 const MAX_DECIMAL_BYTES: usize = 1024;
 
@@ -42,6 +44,7 @@ const ENDLESS: &str =
     "is what Debezium sends for infinity in nanoseconds; give it another time.precision.mode";
 const ROUGH_INTERVAL: &str = "is an interval that has lost its months and days; give Debezium \
     interval.handling.mode=string, or make the column a BIGINT";
+const NO_SUCH_TIME: &str = "is infinity, or another time that no column holds";
 const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 
 /// How a field is written.
@@ -49,6 +52,8 @@ const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 pub enum Written {
     /// As in any JSON record.
     Plainly,
+    /// The shortest digits of a float of 32 bits.
+    Single,
     /// Days since 1970.
     Days,
     /// A time since 1970.
@@ -124,7 +129,12 @@ impl<'s> Reader<'s> {
         let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz);
         let written = match written {
             _ if json == "null" => return Ok(json.into()),
-            None | Some(Written::Plainly) if is_time && is_number(json) => self.unit(column, json),
+            _ if self.is_transcoded && json.trim_matches('"') == BEYOND_THE_CALENDAR => {
+                Err(NO_SUCH_TIME)
+            }
+            None | Some(Written::Plainly | Written::Single) if is_time && is_number(json) => {
+                self.unit(column, json)
+            }
             _ if (is_time || column.ty == Type::Date) && json.starts_with('{') => Err(STRUCTURED),
             _ if self.doubts_nulls() && has_only_nulls(json) => Err(ONLY_NULLS),
             Some(written) => Ok(written),
@@ -205,6 +215,15 @@ impl Written {
             {
                 return Err(ENDLESS);
             }
+            // The shortest digits of a large whole number are those of another one.
+            Self::Single
+                if ty.is_number()
+                    && let Ok(single) = json.parse::<f32>()
+                    && single.fract() == 0.0
+                    && single.abs() < u64::MAX as f32 =>
+            {
+                Some(format!("{:.1}", f64::from(single)))
+            }
             Self::TimeOfDay(unit) if ty == Type::Text => time_of_day(json, unit),
             Self::Duration if ty == Type::Text => return Err(ROUGH_INTERVAL),
             Self::Days => (json.parse().ok()).map(Value::Date).map(quoted),
@@ -280,6 +299,16 @@ pub fn is_json(text: &str) -> bool {
 
 pub fn is_number(json: &str) -> bool {
     json.starts_with(|it: char| it == '-' || it.is_ascii_digit())
+}
+
+/// Whether it is what Debezium makes up for a column that has no default.
+pub fn is_blank(json: &str) -> bool {
+    let is_zero = |it: char| matches!(it, '0' | '-' | '.' | 'e');
+    let bare = json.trim_matches('"');
+    matches!(bare, "null" | "false" | "AA==" | "{}" | "[]")
+        || bare.starts_with("1970-01-01")
+        || bare.chars().all(is_zero)
+        || bare.parse() == Ok(0.0)
 }
 
 fn is_digits(text: &str) -> bool {

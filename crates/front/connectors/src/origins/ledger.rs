@@ -14,6 +14,7 @@ use super::{Arrival, Effect, KeyHash, Origin, versioned};
 use crate::changes::{ANOTHER_ROW, Doubts};
 use crate::filling::Filling;
 use crate::message::Message;
+use crate::proofs::Displaced;
 
 /// So many origins are kept in memory. A copier need not wait until a read shows those.
 const MOST_KNOWN: usize = 1 << 17;
@@ -21,6 +22,8 @@ const MOST_KNOWN: usize = 1 << 17;
 const MOVED_BY_CLOCKS: &str = "this change is applied after one of its key in another partition, by their \
     producers' timestamps, as later ones may be; if those clocks disagree, such rows are out of date, so \
     write them again, and give the topic message.timestamp.type=LogAppendTime";
+const NOT_FIXED: &str = "a key has moved here although the table says key_partition = 'fixed', and only \
+    producers' clocks order its changes; write such rows again, and say timestamps = 'ordered' if those agree";
 const OLDER_THAN_FORGOTTEN: &str = "this change is applied, as later ones may be, although it is older than \
     changes in other partitions that the table has forgotten; if each key stays in one partition, say \
     key_partition = 'fixed', or else look for rows that are out of date, and raise remember_deletions";
@@ -39,8 +42,8 @@ const NEW_SNAPSHOT: &str = "Debezium has taken another snapshot; if it had lost 
 const REUSED_NAME: &str = "this change is not applied again, since one of its fields may be that of an \
     earlier column of the same name; write it again, or make the table again";
 const HELD_BACK: &str = "this change was rejected, and is not tried again, nor are later ones, since it could \
-    undo what was written here since, or fill the wrong column; if its row is out of date, run ALTER TABLE \
-    with SET or RESET of any option";
+    undo what was written here since, or fill the wrong column; if its row is out of date, SET or RESET \
+    an option such as nulls, even if that changes nothing";
 
 /// What to do with a message.
 #[derive(Debug, PartialEq)]
@@ -61,6 +64,7 @@ pub struct Ledger {
     /// Whether the last record of a key wins. Otherwise no record can be sure to replace one of the same message.
     is_ordered: bool,
     may_keys_move: bool,
+    has_ordered_timestamps: bool,
     has_all_origins: bool,
     /// Whether the table had had no other writer when this copier started.
     is_sole_writer: bool,
@@ -78,6 +82,7 @@ pub struct Ledger {
     voiced: BTreeSet<(i32, &'static str)>,
     /// The partitions in which it has met a change that was no snapshot's row.
     streaming: BTreeSet<i32>,
+    pub displaced: Displaced,
     /// The last revision, if those are times.
     last_revision: i64,
 }
@@ -96,6 +101,7 @@ impl Ledger {
             has_own_version: table.table.as_ref().and_then(|it| it.version) != table.lsn_version(),
             is_ordered: table.table.as_ref().is_some_and(Table::is_ordered),
             may_keys_move: !topic.spelling.has_fixed_keys,
+            has_ordered_timestamps: topic.spelling.facts.has_ordered_timestamps,
             has_all_origins: topic.has_all_origins,
             is_sole_writer: !has_other_writers(saved),
             has_clear_names: table.name_with_two_meanings().is_none(),
@@ -106,8 +112,28 @@ impl Ledger {
             insertions: HashSet::new(),
             voiced: BTreeSet::new(),
             streaming: BTreeSet::new(),
+            displaced: Displaced::default(),
             last_revision: 0,
         }
+    }
+
+    pub fn has_own_version(&self) -> bool {
+        self.has_own_version
+    }
+
+    pub fn has_all_origins(&self) -> bool {
+        self.has_all_origins
+    }
+
+    /// When the [snapshot](crate::snapshots) began that the table has yet to be compared with.
+    pub fn unchecked_snapshot(&self) -> Option<u64> {
+        (self.past.unchecked_snapshot()).filter(|_| !self.has_own_version)
+    }
+
+    /// Returns the notes which say that this has been done.
+    pub fn note_checked_snapshot(&mut self, began: u64) -> Vec<(Producer, u64)> {
+        self.past.settle_snapshots(0, began);
+        self.take_notes(0)
     }
 
     /// Whether it must [forget](Self::forget) what it knows before it judges these messages.
@@ -185,6 +211,14 @@ impl Ledger {
                 let old = old.or(recalled);
                 self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
                 let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
+                if let Some(old) = old.filter(|_| !(new.is_old || self.has_own_version)) {
+                    new.sharer = new
+                        .step
+                        .and_then(|it| it.as_sharer(new.origin.effect, &old));
+                    let is_unfixed = !(self.may_keys_move || self.has_ordered_timestamps)
+                        && is_moved_by_clocks(&new, &old);
+                    message.proof = is_unfixed.then_some(NOT_FIXED);
+                }
                 let is_of_new_snapshot = self.is_of_new_snapshot(&new, old.as_ref());
                 let notice = notice.or(is_of_new_snapshot.then_some(NEW_SNAPSHOT));
                 let is_unsaid = |it: &_| self.voiced.insert((new.origin.partition, *it));
@@ -373,11 +407,10 @@ impl Ledger {
                 false => Verdict::PassOver,
             }
         } else if it.follows(old) {
-            let is_by_source = it.times.source.and(old.times.source).is_some() || it.lsn.is_some();
-            let was_seen_to_follow =
-                it.round_millis != old.round_millis && it.times.millis >= old.round_millis;
-            let is_sure = is_by_source || new.is_dated_by_broker || was_seen_to_follow;
-            return (Verdict::Apply, (!is_sure).then_some(MOVED_BY_CLOCKS));
+            return (
+                Verdict::Apply,
+                is_moved_by_clocks(new, old).then_some(MOVED_BY_CLOCKS),
+            );
         } else if new.is_old {
             Verdict::PassOver
         } else if old.effect == Effect::Rejected {
@@ -492,6 +525,16 @@ impl Ledger {
 pub fn has_other_writers(saved: &[Progress]) -> bool {
     let is_topics = |it: &Producer| matches!(it, Producer::Topic { .. } | Producer::TopicNote(..));
     saved.iter().any(|it| !is_topics(&it.producer))
+}
+
+/// Whether a key has moved to another partition, and only producers' clocks say which of its changes is the later.
+fn is_moved_by_clocks(new: &Arrival, old: &Origin) -> bool {
+    let it = &new.origin;
+    let is_by_source = it.times.source.and(old.times.source).is_some() || it.lsn.is_some();
+    let was_seen_to_follow =
+        it.round_millis != old.round_millis && it.times.millis >= old.round_millis;
+    let is_sure = is_by_source || new.is_dated_by_broker || (was_seen_to_follow && it.follows(old));
+    old.topic == it.topic && old.partition != it.partition && !is_sure
 }
 
 /// Whether a deletion that cannot be counted is likely to be of one of several rows.

@@ -25,8 +25,9 @@ use skewproof_input::TopicPlace;
 use skewproof_query::{Row, Value};
 
 pub use self::ledger::{Ledger, has_other_writers};
-pub use self::sharing::{Sharing, Step};
+pub use self::sharing::{Sharer, Sharing, Step};
 use crate::precedence::{SourceTime, Times};
+use crate::snapshots::SnapshotEnd;
 
 /// Stands for a key, whatever its size. Stored data depends on how it is made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -115,7 +116,14 @@ pub struct Arrival {
     pub is_insertion: bool,
     /// See [`crate::changes::Change::is_of_snapshot`].
     pub is_of_snapshot: bool,
+    pub snapshot_end: Option<SnapshotEnd>,
+    /// Whether it is new, and says that the source was truncated.
+    pub truncates: bool,
     pub step: Option<Step>,
+    /// Present if it is counted as one of several rows that have its key.
+    pub sharer: Option<Sharer>,
+    /// See [`crate::changes::Change::leaving_row`].
+    pub leaving_row: Vec<(usize, Value)>,
     /// See [`crate::changes::Change::adds_row`].
     pub adds_row: Option<bool>,
     /// See [`crate::changes::Change::may_share_key`].
@@ -137,7 +145,7 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    fn hash(&self) -> Option<KeyHash> {
+    pub fn hash(&self) -> Option<KeyHash> {
         self.key.as_ref().map(|it| it.0)
     }
 
@@ -265,8 +273,14 @@ impl Origin {
         }
     }
 
-    fn has_row(&self) -> bool {
+    pub fn has_row(&self) -> bool {
         matches!(self.effect, Effect::Put | Effect::SparedPut)
+    }
+
+    /// Whether it has a row, from a change that both its source and its message date before this time.
+    pub fn is_put_before(&self, millis: u64) -> bool {
+        let is_made_before = self.times.source.is_some_and(|it| it.millis < millis);
+        self.has_row() && is_made_before && self.times.millis < millis
     }
 
     /// Stands for a message, as a hash does for a key.

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use skewproof_input::{Producer, Progress, SEQUENCE_LIMIT, TopicNote};
 
 use super::{Arrival, Effect, Origin};
+use crate::snapshots::SnapshotEnd;
 
 pub struct Past {
     topic: u128,
@@ -25,7 +26,12 @@ impl Past {
             };
             let is_own = matches!(
                 **note,
-                TopicNote::Unkeyed | TopicNote::FirstDeletion | TopicNote::LatestDeletion
+                TopicNote::Unkeyed
+                    | TopicNote::FirstDeletion
+                    | TopicNote::LatestDeletion
+                    | TopicNote::SnapshotBegan
+                    | TopicNote::SnapshotEnded
+                    | TopicNote::SnapshotsSettled
             );
             if is_own && *id == topic {
                 notes.insert((**note, *partition), it.next_sequence);
@@ -43,14 +49,39 @@ impl Past {
     /// Notes what has become of a message.
     pub fn note(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) {
         let it = &new.origin;
+        match (new.snapshot_end, it.times.source) {
+            _ if new.is_old => {}
+            _ if !is_applied => self.settle_snapshots(it.partition, it.times.millis),
+            (Some(SnapshotEnd::First), Some(made)) => {
+                let began = made.millis.min(it.times.millis);
+                self.raise(TopicNote::SnapshotBegan, it.partition, began);
+            }
+            (Some(SnapshotEnd::Last), Some(made)) => {
+                self.raise(TopicNote::SnapshotEnded, it.partition, made.millis);
+            }
+            _ => {}
+        }
         if new.key.is_none() {
             self.raise(TopicNote::Unkeyed, it.partition, it.place.offset() + 1);
         } else if is_applied && it.effect == Effect::Deletion {
             let first = SEQUENCE_LIMIT - now_millis / 1000;
             self.raise(TopicNote::FirstDeletion, it.partition, first);
-            let latest = it.times.millis.saturating_add(1).min(SEQUENCE_LIMIT);
+            let latest = it.times.millis.saturating_add(1);
             self.raise(TopicNote::LatestDeletion, it.partition, latest);
         }
+    }
+
+    /// When the latest [snapshot](crate::snapshots) began, if it has ended and has yet to be compared with the table.
+    pub fn unchecked_snapshot(&self) -> Option<u64> {
+        let latest = |note| self.all(note).map(|it| it.1).max();
+        let began = latest(TopicNote::SnapshotBegan);
+        let is_due = latest(TopicNote::SnapshotsSettled) < began
+            && began <= latest(TopicNote::SnapshotEnded);
+        began.filter(|_| is_due)
+    }
+
+    pub fn settle_snapshots(&mut self, partition: i32, until_millis: u64) {
+        self.raise(TopicNote::SnapshotsSettled, partition, until_millis);
     }
 
     pub fn note_recalled(&mut self, it: &Origin) {
@@ -58,6 +89,7 @@ impl Past {
     }
 
     fn raise(&mut self, note: TopicNote, partition: i32, value: u64) {
+        let value = value.min(SEQUENCE_LIMIT);
         let known = self.notes.entry((note, partition)).or_default();
         if value > *known {
             *known = value;

@@ -23,6 +23,13 @@ pub struct Step {
     pub adds_row: bool,
 }
 
+/// What a change that is no repeat does to a key that several rows have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sharer {
+    Arrives,
+    Leaves,
+}
+
 /// The state of a key after the last change that was no repeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sharing {
@@ -80,6 +87,14 @@ impl Step {
     /// For a deletion: whether it leaves a row under its key.
     pub fn leaves_a_row(self, old: &Origin) -> bool {
         (self.others(old)).is_some_and(|others| others > 0 || self.is_repeat(old))
+    }
+
+    pub fn as_sharer(self, effect: Effect, old: &Origin) -> Option<Sharer> {
+        let sharer = match effect {
+            Effect::Deletion => self.leaves_a_row(old).then_some(Sharer::Leaves),
+            _ => (self.adds_row && old.has_row()).then_some(Sharer::Arrives),
+        };
+        sharer.filter(|_| !self.is_repeat(old))
     }
 
     /// The key's state after this change, which would have this `effect` on a single row.

@@ -59,6 +59,7 @@ struct World {
     rows: BTreeMap<Row, Row>,
     origins: BTreeMap<Value, Origin>,
     rejects: Vec<String>,
+    proofs: usize,
     ledger: Option<Ledger>,
 }
 
@@ -78,6 +79,7 @@ impl World {
             rows: BTreeMap::new(),
             origins: BTreeMap::new(),
             rejects: Vec::new(),
+            proofs: 0,
             ledger: None,
         }
     }
@@ -146,6 +148,7 @@ impl World {
                 key,
                 value,
                 updates_key: it.value.as_ref().is_some_and(|it| it.contains("txId")),
+                ..Raw::default()
             };
             let fetched = Fetched::made_up(it.partition, it.message, raw);
             if it.message.offset < stretch.start() {
@@ -166,6 +169,7 @@ impl World {
         settle(messages, &mut ledger, table, self, now).unwrap();
         let take = |it: &mut Stretch| it.take(table, rejects).unwrap();
         let mut sorted = Vec::from_iter(stretches.iter_mut().map(take));
+        self.proofs += sorted.iter().map(|it| it.proofs.len()).sum::<usize>();
         add_origins(&mut sorted, &mut ledger, [table, origins], self, now).unwrap();
         self.save(
             sorted
@@ -242,6 +246,18 @@ impl Shown for World {
         Ok(Vec::from_iter(
             (keys.iter()).map(|it| self.origins.get(&it.to_value()).copied()),
         ))
+    }
+
+    fn some_keys(&self, most: usize) -> Result<Vec<Row>> {
+        let rows = self
+            .rows
+            .iter()
+            .filter(|it| it.1[DELETED] != Value::Boolean(true));
+        Ok(rows.take(most).map(|it| it.0.clone()).collect())
+    }
+
+    fn has_put_before(&self, millis: u64) -> Result<bool> {
+        Ok(self.origins.values().any(|it| it.is_put_before(millis)))
     }
 
     fn hold(&mut self, _: &arrow::array::RecordBatch) -> Result<()> {

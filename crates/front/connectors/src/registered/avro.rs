@@ -13,11 +13,16 @@ const DAMAGED: &str = "the value is damaged";
 type Result<T = ()> = std::result::Result<T, &'static str>;
 
 pub fn write(schema: &Schema, datum: &[u8], out: &mut Vec<u8>) -> Result {
+    write_as(schema, schema.root, datum, out)
+}
+
+/// The same for a datum of one of the schema's types.
+pub fn write_as(schema: &Schema, ty: usize, datum: &[u8], out: &mut Vec<u8>) -> Result {
     let mut reader = Reader {
         types: &schema.types,
         rest: datum,
     };
-    reader.value(schema.root, 0, out)?;
+    reader.value(ty, 0, out)?;
     reader
         .rest
         .is_empty()
@@ -57,6 +62,11 @@ impl<'a> Reader<'a> {
             }
             &Type::Time(in_a_second) => {
                 let time = self.long()?;
+                // Debezium sends these for the infinities. In nanoseconds they would be real times.
+                if matches!(time, i64::MIN | i64::MAX) {
+                    json::plain(out, json::BEYOND_THE_CALENDAR);
+                    return Ok(());
+                }
                 let nanos = time.rem_euclid(in_a_second) * (1_000_000_000 / in_a_second);
                 json::time(out, time.div_euclid(in_a_second), nanos as u32);
             }
@@ -69,9 +79,9 @@ impl<'a> Reader<'a> {
             Type::Map(values) => self.blocks(*values, *b"{}", depth, out)?,
             Type::Record(fields) => {
                 out.push(b'{');
-                for (name, ty) in fields {
-                    out.extend_from_slice(name.as_bytes());
-                    self.value(*ty, depth + 1, out)?;
+                for field in fields {
+                    out.extend_from_slice(field.label.as_bytes());
+                    self.value(field.ty, depth + 1, out)?;
                     out.push(b',');
                 }
                 json::close(out, b'}');
@@ -126,6 +136,14 @@ impl<'a> Reader<'a> {
     fn text(&mut self) -> Result<&'a str> {
         str::from_utf8(self.bytes(None)?).map_err(|_| "a string is not UTF-8")
     }
+}
+
+/// The inverse of [`zigzag`].
+pub fn write_long(number: i64, out: &mut Vec<u8>) {
+    prost_reflect::prost::encoding::encode_varint(
+        (number << 1 ^ number >> 63).cast_unsigned(),
+        out,
+    );
 }
 
 /// Takes a signed integer of variable length.

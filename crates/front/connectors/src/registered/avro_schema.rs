@@ -28,19 +28,32 @@ pub enum Type {
     Array(usize),
     Map(usize),
     Union(Vec<usize>),
-    /// Each field's name is as JSON has it, with its colon.
-    Record(Vec<(String, usize)>),
+    Record(Vec<Field>),
 }
+
+pub struct Field {
+    pub name: String,
+    /// Its name as JSON has it, with its colon.
+    pub label: String,
+    pub ty: usize,
+    /// Null if it has none.
+    pub default: Value,
+}
+
+/// The `connect.name` and `connect.parameters` of the types that have them, by their places.
+pub type Attributes = BTreeMap<usize, (String, BTreeMap<String, String>)>;
 
 pub struct Schema {
     pub types: Vec<Type>,
     pub root: usize,
+    pub attributes: Attributes,
 }
 
 #[derive(Default)]
 struct Parser {
     types: Vec<Option<Type>>,
     names: BTreeMap<String, usize>,
+    attributes: Attributes,
 }
 
 impl Schema {
@@ -61,7 +74,11 @@ impl Schema {
             return Err(format!("that does not define the type {name}"));
         }
         let types = parser.types.into_iter().flatten().collect();
-        Ok(Self { types, root })
+        Ok(Self {
+            types,
+            root,
+            attributes: parser.attributes,
+        })
     }
 }
 
@@ -87,6 +104,15 @@ impl Parser {
     }
 
     fn parse(&mut self, json: &Value, namespace: &str) -> Option<usize> {
+        let at = self.parse_type(json, namespace)?;
+        if let Some(name) = json["connect.name"].as_str() {
+            let parameters = serde_json::from_value(json["connect.parameters"].clone());
+            (self.attributes).insert(at, (name.into(), parameters.unwrap_or_default()));
+        }
+        Some(at)
+    }
+
+    fn parse_type(&mut self, json: &Value, namespace: &str) -> Option<usize> {
         let kind = json.get("type").unwrap_or(json);
         let ty = match kind {
             Value::Array(all) => Type::Union(
@@ -132,7 +158,12 @@ impl Parser {
             _ => {
                 let field = |it: &Value| {
                     let name = it.get("name").filter(|it| it.is_string())?;
-                    Some((format!("{name}:"), self.parse(&it["type"], namespace)?))
+                    Some(Field {
+                        name: name.as_str()?.into(),
+                        label: format!("{name}:"),
+                        ty: self.parse(&it["type"], namespace)?,
+                        default: it["default"].clone(),
+                    })
                 };
                 Type::Record(
                     json["fields"]

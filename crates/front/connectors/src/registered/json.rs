@@ -10,7 +10,7 @@ use skewproof_query::Value;
 
 /// No decimal that a column can hold takes more.
 const MAX_DECIMAL_BYTES: usize = 1024;
-const BEYOND_THE_CALENDAR: &str = "beyond the calendar";
+pub const BEYOND_THE_CALENDAR: &str = "beyond the calendar";
 
 pub fn plain(out: &mut Vec<u8>, value: impl Serialize) {
     serde_json::to_writer(out, &value).expect("a number or a text can be written");

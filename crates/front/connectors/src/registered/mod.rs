@@ -7,6 +7,7 @@
 mod avro;
 mod avro_schema;
 mod contexts;
+mod described;
 mod json;
 mod known_files;
 mod protobuf;
@@ -15,12 +16,14 @@ mod registry;
 mod tests;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use skewproof_query::{Topic, contain};
 use tokio::runtime::Handle;
 
+pub use self::json::BEYOND_THE_CALENDAR;
 pub use self::registry::RegistrySettings;
 use self::registry::{Registry, Sources};
 
@@ -28,12 +31,29 @@ use self::registry::{Registry, Sources};
 const NEW_SCHEMA_WAIT: Duration = Duration::from_secs(3);
 /// A topic of other bytes would otherwise have that wait at every message.
 const BETWEEN_WAITS: Duration = Duration::from_secs(60);
+/// But so many different numbers of values' schemas may each have it in that time, if they are small enough
+/// to be a registry's. So a stray message does not cost a new schema its wait.
+const MOST_WAITS: usize = 8;
+const LIKELY_NUMBERS: u32 = 1 << 24;
 const MOST_SCHEMAS: usize = 4096;
 /// How a transcoded key starts. The envelope says that a text's quotes are JSON's.
 pub const KEY_ENVELOPE: &[u8] = br#"{"schema":null,"payload":"#;
 
+/// What a value's schema says that its JSON does not.
+#[derive(Clone, Default)]
+pub struct Hints {
+    /// A schema of Kafka Connect's that [describes](described) it.
+    pub schema: Option<Arc<str>>,
+    /// Whether it is an event in Protobuf whose row has 0, `''` or false in place of NULL.
+    pub hides_nulls: bool,
+}
+
+/// A value's JSON, or why it has none.
+type Transcoded = Result<(Vec<u8>, Hints), String>;
+
 enum Schema {
-    Avro(avro_schema::Schema),
+    /// With its description.
+    Avro(avro_schema::Schema, Option<Arc<str>>),
     Protobuf(protobuf::Schema),
     Unusable(String),
     /// The registry said at this time that it has none.
@@ -54,7 +74,8 @@ pub struct Transcoder {
     schemas: BTreeMap<(Part, u32), Schema>,
     /// The schema that the registry has last failed to give.
     awaited: Option<(Part, u32)>,
-    waited: Option<Instant>,
+    /// The schemas that it has lately waited for in vain, and when.
+    waited: BTreeMap<(Part, u32), Instant>,
 }
 
 impl Transcoder {
@@ -69,7 +90,7 @@ impl Transcoder {
             topic: topic.name.clone(),
             schemas: BTreeMap::new(),
             awaited: None,
-            waited: None,
+            waited: BTreeMap::new(),
         })
     }
 
@@ -80,12 +101,11 @@ impl Transcoder {
             .map_or(Ok(()), |(part, id)| self.fetch(part, id))
     }
 
-    /// A value's JSON, or why it has none.
-    pub fn value(&mut self, bytes: &[u8]) -> Result<Result<Vec<u8>, String>> {
+    pub fn value(&mut self, bytes: &[u8]) -> Result<Transcoded> {
         self.read(Part::Value, bytes)
     }
 
-    fn read(&mut self, part: Part, bytes: &[u8]) -> Result<Result<Vec<u8>, String>> {
+    fn read(&mut self, part: Part, bytes: &[u8]) -> Result<Transcoded> {
         let [0, a @ ..0x80, b, c, d, datum @ ..] = bytes else {
             return Ok(Err(
                 "expected a zero and a schema's number first, as a registry's serializer writes"
@@ -99,21 +119,35 @@ impl Transcoder {
             self.fetch(part, id)?;
         }
         let mut json = Vec::with_capacity(128 + 2 * datum.len());
+        let mut hints = Hints::default();
         let written = match &self.schemas[&(part, id)] {
-            Schema::Avro(schema) => avro::write(schema, datum, &mut json).map_err(String::from),
-            Schema::Protobuf(schema) => schema.write(datum, &mut json),
+            Schema::Avro(schema, described) => {
+                hints.schema.clone_from(described);
+                avro::write(schema, datum, &mut json).map_err(String::from)
+            }
+            Schema::Protobuf(schema) => {
+                (schema.write(datum, &mut json)).map(|it| hints.hides_nulls = it)
+            }
             Schema::Unusable(why) => Err(why.clone()),
             Schema::Missing(_) => Err("the registry has no such schema".into()),
         };
         Ok(written
-            .map(|()| json)
+            .map(|()| (json, hints))
             .map_err(|why| format!("cannot read it by schema {id}: {why}")))
     }
 
     /// A key's JSON, unless another serializer wrote it.
     pub fn key(&mut self, bytes: &[u8]) -> Result<Option<Vec<u8>>> {
-        let wrap = |json: Vec<u8>| [KEY_ENVELOPE, &json[..], b"}"].concat();
+        let wrap = |(json, _): (Vec<u8>, Hints)| [KEY_ENVELOPE, &json[..], b"}"].concat();
         Ok(self.read(Part::Key, bytes)?.ok().map(wrap))
+    }
+
+    fn may_wait(&mut self, part: Part, id: u32) -> bool {
+        self.waited.retain(|_, at| at.elapsed() <= BETWEEN_WAITS);
+        let is_likely = part == Part::Value && id < LIKELY_NUMBERS;
+        let has_room = self.waited.len() < if is_likely { MOST_WAITS } else { 1 };
+        // No schema has the number 0, with which a binary key starts.
+        id != 0 && has_room && !self.waited.contains_key(&(part, id))
     }
 
     fn fetch(&mut self, part: Part, id: u32) -> Result<()> {
@@ -123,12 +157,10 @@ impl Transcoder {
             Part::Value => format!("{}-value", self.topic),
         };
         let mut sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
-        // No schema has the number 0, with which a binary key starts.
-        if id != 0 && sources.is_none() && self.waited.is_none_or(|it| it.elapsed() > BETWEEN_WAITS)
-        {
+        if sources.is_none() && self.may_wait(part, id) {
             std::thread::sleep(NEW_SCHEMA_WAIT);
             sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
-            self.waited = sources.is_none().then(Instant::now);
+            (self.waited).extend(sources.is_none().then(|| ((part, id), Instant::now())));
         }
         if self.schemas.len() >= MOST_SCHEMAS {
             self.schemas.clear();
@@ -145,7 +177,10 @@ impl Transcoder {
 fn compile(sources: Sources) -> Schema {
     let compiled = contain(|| {
         Ok(match sources.kind.as_str() {
-            "AVRO" => avro_schema::Schema::parse(&sources).map(Schema::Avro),
+            "AVRO" => avro_schema::Schema::parse(&sources).map(|schema| {
+                let described = described::describe(&schema).map(Arc::from);
+                Schema::Avro(schema, described)
+            }),
             "PROTOBUF" => protobuf::Schema::compile(sources).map(Schema::Protobuf),
             other => Err(format!("its type is {other}; say encoding = 'json'")),
         })

@@ -80,7 +80,8 @@ impl Schema {
 
     /// Serializers that work from a descriptor count the types of maps' entries, and those that work from the
     /// text do not. If the two counts lead to different types, the message must fit only one.
-    pub fn write(&self, datum: &[u8], out: &mut Vec<u8>) -> Result<(), String> {
+    /// Returns whether it [hides nulls](super::Hints::hides_nulls).
+    pub fn write(&self, datum: &[u8], out: &mut Vec<u8>) -> Result<bool, String> {
         check_size(datum)?;
         let by_text = self.hides_entries.then(|| self.find_type(datum, false));
         let mut types = Vec::from_iter(
@@ -101,7 +102,7 @@ impl Schema {
                 _ => return Err(TWO_TYPES.into()),
             },
         };
-        message(&decoded, out)
+        message(&decoded, out).map(|()| hides_nulls(&decoded.descriptor()).unwrap_or(false))
     }
 
     /// Follows the list of indexes that leads to the message's type, and gives what comes after it too.
@@ -120,6 +121,19 @@ impl Schema {
         })?;
         (!found.is_map_entry()).then_some((found, datum))
     }
+}
+
+/// Whether it is an event whose row has no field that could be NULL, other than those that are messages anyway.
+fn hides_nulls(event: &MessageDescriptor) -> Option<bool> {
+    let row = event
+        .get_field_by_name("op")
+        .and(event.get_field_by_name("after"))?
+        .kind();
+    let can_be_null = |field: FieldDescriptor| match field.kind().as_message() {
+        Some(it) => it.full_name().starts_with("google.protobuf.") && it.name().ends_with("Value"),
+        None => field.supports_presence(),
+    };
+    Some(!row.as_message()?.fields().any(can_be_null))
 }
 
 fn check_size(bytes: &[u8]) -> Result<(), &'static str> {

@@ -11,8 +11,8 @@ fn read(kind: &str, text: &str, datum: &[u8]) -> String {
         text,
         references,
     }) {
-        Schema::Avro(schema) => avro::write(&schema, datum, &mut json).map_err(String::from),
-        Schema::Protobuf(schema) => schema.write(datum, &mut json),
+        Schema::Avro(schema, _) => avro::write(&schema, datum, &mut json).map_err(String::from),
+        Schema::Protobuf(schema) => schema.write(datum, &mut json).map(drop),
         Schema::Unusable(why) => Err(why),
         Schema::Missing(_) => unreachable!("no registry was asked"),
     };

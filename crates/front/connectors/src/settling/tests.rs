@@ -17,7 +17,9 @@ use crate::sequence::Sequence;
 use crate::stretch::{Stretch, is_granted};
 
 mod altered;
+mod flattened;
 mod model;
+mod proofs;
 
 const TOPIC: u128 = 7;
 const PARTITIONS: i32 = 2;
@@ -78,6 +80,8 @@ struct Cluster {
     counts: BTreeMap<Row, usize>,
     origins: BTreeMap<Value, Origin>,
     rejects: Vec<String>,
+    /// What would have stopped its reads.
+    proofs: Vec<String>,
     held: Vec<(Row, usize)>,
 }
 
@@ -100,6 +104,7 @@ impl Cluster {
             counts: BTreeMap::new(),
             origins: BTreeMap::new(),
             rejects: Vec::new(),
+            proofs: Vec::new(),
             held: Vec::new(),
         }
     }
@@ -219,6 +224,7 @@ impl Cluster {
                 key: None,
                 value: Some(it.value.as_bytes()),
                 updates_key: it.value.contains("txId"),
+                ..Raw::default()
             };
             let read = |place| {
                 let fetched = Fetched::made_up(it.partition, it.message, raw);
@@ -250,6 +256,12 @@ impl Cluster {
         let take = |it: &mut Stretch| it.take(table, &rejects).unwrap();
         let mut sorted = Vec::from_iter(stretches.iter_mut().map(take));
         add_origins(&mut sorted, ledger, [table, &origins], self, now).unwrap();
+        (self.proofs).extend(
+            sorted
+                .iter()
+                .flat_map(|it| &it.proofs)
+                .map(|it| it.1.clone()),
+        );
         let (bad, mut good): (Vec<_>, Vec<_>) =
             sorted.into_iter().map(|it| (it.bad, it.good)).unzip();
         self.admit(&bad.concat());
@@ -368,6 +380,15 @@ impl Shown for Cluster {
     fn origins(&self, keys: &[KeyHash]) -> Result<Vec<Option<Origin>>> {
         let origin = |it: &KeyHash| self.origins.get(&it.to_value()).copied();
         Ok(keys.iter().map(origin).collect())
+    }
+
+    fn some_keys(&self, most: usize) -> Result<Vec<Row>> {
+        let rows = self.records.iter().filter(|it| !is_deletion(it.1));
+        Ok(rows.take(most).map(|it| it.0.clone()).collect())
+    }
+
+    fn has_put_before(&self, millis: u64) -> Result<bool> {
+        Ok(self.origins.values().any(|it| it.is_put_before(millis)))
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

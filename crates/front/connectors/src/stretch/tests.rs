@@ -328,7 +328,7 @@ fn the_records_of_a_message_that_has_several_count_once() -> Result<()> {
             let read = |place| {
                 Some(
                     Message::new(place, None, Some(value.as_bytes()))
-                        .into_records(&stream, &reader),
+                        .into_records(&stream, &reader, None),
                 )
             };
             stretch.push(*message, &mut &partition, read)?;

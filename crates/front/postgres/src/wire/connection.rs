@@ -383,11 +383,6 @@ impl Connection {
                 (self.named).close_undone_cursors(&self.session.settings.cursors);
                 return Ok(outcome);
             }
-            Command::Define(ref sql) if let Some(why) = skewproof_sql::warning_about(sql) => {
-                let outcome = self.run_in_session(command).await?;
-                self.socket.report("WARNING", &SqlError::new("01000", why));
-                return Ok(outcome);
-            }
             Command::Index(_) => {
                 let outcome = self.run_in_session(command).await?;
                 let why = "no index was made: rows are found by their key, or by a scan";

@@ -61,6 +61,8 @@ pub struct Defined {
     pub existing_view: Option<Arc<View>>,
     /// The view that it asks to have resumed, along with that one's inner views.
     pub resumed: Option<Arc<View>>,
+    /// The id of the stream whose reads it lets go on, although they may be wrong.
+    pub accepted: Option<u64>,
     /// Every id that it gave out. They are known only once it is in the log.
     pub new_ids: Vec<u64>,
     /// The ids of the streams and views that it dropped.
@@ -108,10 +110,10 @@ impl Catalog {
         self.views.get(name)
     }
 
-    /// The ids of the views that a definition asks to have resumed.
+    /// The ids of the views, or of the stream, that a definition asks to have resumed.
     pub fn resumed_by(&self, defined: &Defined) -> Vec<u64> {
         let views = (defined.resumed.iter()).flat_map(|it| self.inner_views(it).chain([it]));
-        views.map(|view| view.id).collect()
+        Vec::from_iter(views.map(|view| view.id).chain(defined.accepted))
     }
 
     /// The inner views of `view`, each after those that it reads.

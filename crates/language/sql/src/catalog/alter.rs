@@ -33,6 +33,14 @@ impl Alter for Catalog {
         match alteration {
             Definition::AlterView {
                 name,
+                options: None,
+                ..
+            } if let Some(stream) = self.stream(&name).filter(|it| it.topic.is_some()) => {
+                defined.tag = format!("ALTER {}", stream.noun()).to_uppercase();
+                defined.accepted = Some(stream.id);
+            }
+            Definition::AlterView {
+                name,
                 if_exists,
                 options,
             } => {

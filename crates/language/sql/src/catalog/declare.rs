@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// Gives a table the options `set`, and takes those in `reset` away. It reads its topic again, unless
-/// neither what it declares nor its columns have changed since the last time.
+/// those only vouch for its source, or neither its options nor its columns have changed since the last time.
 pub(super) fn alter_table(
     catalog: &mut Catalog,
     settings: TableSettings,
@@ -59,32 +59,37 @@ pub(super) fn alter_table(
     let (format, spelling) = spelling::take(&mut options)?;
     if let Some(name) = options.iter().map(name_of).find(|it| changed.contains(it)) {
         return Err(SqlError::new("22023", format!("{name} is given twice")));
-    } else if (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping)
-        && topic.redeclared == topic.rereads
-    {
+    }
+    let is_same = (format, &spelling, &mapping) == (topic.format, &topic.spelling, &stream.mapping);
+    let only_vouches = (changed.iter()).all(|it| spelling::FACTS.contains(&it.as_str()));
+    let reads_again = !only_vouches && (!is_same || topic.redeclared != topic.rereads);
+    if is_same && !reads_again {
         return Ok(defined);
     }
-    if let Some(field) = stream.name_with_two_meanings() {
-        let message = format!(
-            "the topic cannot be read again, since \"{field}\" has been the name of two columns; \
-             create the table again with the new options"
-        );
-        return Err(SqlError::new("55000", message));
+    let mut topic = Topic {
+        format,
+        spelling,
+        ..topic.clone()
+    };
+    if reads_again {
+        if let Some(field) = stream.name_with_two_meanings() {
+            let message = format!(
+                "the topic cannot be read again, since \"{field}\" has been the name of two columns; \
+                 create the table again with the new options"
+            );
+            return Err(SqlError::new("55000", message));
+        }
+        topic.rereads = next_reading(&topic)?;
+        topic.redeclared = topic.rereads;
     }
-    let rereads = next_reading(topic)?;
     let altered = Stream {
-        topic: Some(Topic {
-            format,
-            spelling,
-            rereads,
-            redeclared: rereads,
-            ..topic.clone()
-        }),
+        topic: Some(topic),
         sql,
         mapping,
         ..Stream::clone(stream)
     };
     check_that_rows_are_replaced(stream, &altered)?;
+    altered.check_declarations(Some(stream))?;
     catalog.streams.insert(name.to_owned(), Arc::new(altered));
     Ok(defined)
 }
@@ -97,6 +102,8 @@ fn next_reading(topic: &Topic) -> Result<u16, SqlError> {
 /// Has a table whose columns change read its topic again, since its source may have changed first. The topic
 /// then has values for an added or a renamed column, or changes that were rejected for lack of a field.
 pub(super) fn fill_added_columns(old: &Stream, mut new: Stream) -> Result<Stream, SqlError> {
+    new.check_captured_names(old)?;
+    new.check_declarations(Some(old))?;
     let is_fillable = |at| new.slot(at) >= old.slots_used() && !new.has_reused_name(at);
     let has_lost_a_name =
         (&new.past.dropped, &new.past.renamed) != (&old.past.dropped, &old.past.renamed);

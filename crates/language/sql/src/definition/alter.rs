@@ -83,7 +83,11 @@ pub(super) fn alter(parser: &mut Parser, kind: Kind) -> Result<Definition, Unpar
     }
     let action = parser.peek_token();
     let is_resume = parse_word(parser, "RESUME");
-    if kind != Kind::View || !(is_resume || parser.peek_keyword(Keyword::SET)) {
+    let is_supported = match kind {
+        Kind::View => is_resume || parser.peek_keyword(Keyword::SET),
+        _ => is_resume && matches!(kind, Kind::Stream | Kind::Table),
+    };
+    if !is_supported {
         let kind = kind.to_string().to_uppercase();
         return Err(SqlError::unsupported(format_args!("ALTER {kind} ... {action}")).into());
     }

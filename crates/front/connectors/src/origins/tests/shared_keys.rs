@@ -100,6 +100,7 @@ fn check_wherever_debezium_repeats(options: &str, form: Form, (events, left): St
                 Vec::from_iter(left.map(|v| (1, v))),
                 "{form:?}, {events:?}, {from}..{to}, {restarts}, {unit}"
             );
+            assert_eq!(world.proofs, 0, "{form:?}, {events:?}, {from}..{to}");
             world.alter(&format!("epoch = '{unit}'"));
         }
     }

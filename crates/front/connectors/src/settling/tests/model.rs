@@ -216,6 +216,7 @@ impl Trial {
         self.cluster.copy();
         (self.copied, self.is_set_pending) = (self.changes.len(), false);
         (0..KEYS).for_each(|id| self.check_row(id));
+        assert_eq!(self.cluster.proofs, [""; 0], "a healthy table is stopped");
         // A change that the table has yet to accept stays, as it must for any reader to get it.
         let is_readable = |it: &Change| self.has_epoch || !it.needs_epoch;
         for at in (0..self.changes.len()).filter(|_| compacts) {

@@ -1,0 +1,117 @@
+//! Which histories stop a table's reads, and which like them must not.
+
+use super::*;
+use crate::snapshots::omits_a_row;
+
+/// An event's transaction, LSN, op, key and `n`. The op of a snapshot's row is what Debezium marks it with.
+type Event = (u64, u64, &'static str, i64, i64);
+
+fn after(options: &str, events: &[Event], fetch: usize) -> Cluster {
+    let mut cluster = Cluster::new(options);
+    for &(made, lsn, op, id, n) in events {
+        cluster.now += 1;
+        let (op, mark) = if op.len() > 1 {
+            ("r", op)
+        } else {
+            (op, "false")
+        };
+        let source = format!(
+            r#"{{"connector": "postgresql", "ts_ms": {}, "lsn": {lsn}, "snapshot": "{mark}"}}"#,
+            100 * HOUR + made
+        );
+        let row = match op {
+            "t" => String::new(),
+            "d" => format!(r#""before": {{"id": {id}, "n": {n}}}, "#),
+            _ => format!(r#""after": {{"id": {id}, "n": {n}}}, "#),
+        };
+        cluster.now = cluster.now.max(100 * HOUR + made);
+        cluster.write(0, format!(r#"{{"op": "{op}", {row}"source": {source}}}"#));
+    }
+    cluster.copy_by(fetch);
+    cluster
+}
+
+#[test]
+fn a_truncation_stops_a_table_only_if_that_keeps_an_older_row() {
+    let (first, truncation, later) = ((1, 1, "c", 1, 1), (3, 3, "t", 0, 0), (3, 4, "c", 2, 1));
+    let histories: [(&[Event], usize); 5] = [
+        (&[first, truncation, later], 1),
+        (&[(1, 1, "last", 1, 1), truncation], 1),
+        (&[first, (2, 2, "d", 1, 1), truncation, later], 0),
+        (&[truncation, later], 0),
+        // Debezium has restarted, and repeats itself.
+        (&[truncation, later, truncation, later], 0),
+    ];
+    for (events, proofs) in histories {
+        for (kind, fetch) in [(ORDERED, 1), (ORDERED, 9), (BY_LSN, 1), (BY_LSN, 9)] {
+            let mut cluster = after(kind, events, fetch);
+            cluster.alter("ADD w INT");
+            cluster.copy();
+            assert_eq!(cluster.proofs.len(), proofs, "{events:?} {fetch}{kind}");
+        }
+    }
+    assert_eq!(after(VERSIONED, &[first, truncation], 1).proofs.len(), 1);
+}
+
+#[test]
+fn a_shared_key_stops_a_table_only_if_the_newcomer_leaves_and_had_other_values() {
+    for (newcomer, leaver, proofs) in [(6, 6, 1), (6, 5, 0), (5, 5, 0)] {
+        let events = [
+            (1, 1, "c", 1, 5),
+            (2, 2, "c", 1, newcomer),
+            (2, 3, "d", 1, leaver),
+        ];
+        for fetch in [1, 2, 9] {
+            let found = after(ORDERED, &events, fetch).proofs;
+            assert_eq!(found.len(), proofs, "{events:?} {fetch}");
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_omits_a_row_only_if_it_has_ended_and_none_of_it_was_rejected() {
+    let earlier = [
+        (1, 1, "first", 1, 1),
+        (1, 1, "true", 2, 1),
+        (1, 1, "last", 3, 1),
+    ];
+    let (first, last) = ((50, 9, "first", 1, 1), (50, 9, "last", 3, 1));
+    let snapshots: [(&[Event], Option<bool>); 6] = [
+        (&[], Some(false)),
+        (&[first, last], Some(true)),
+        (&[first, (50, 9, "true", 2, 1), last], Some(false)),
+        (&[(9, 2, "d", 2, 1), first, last], Some(false)),
+        (&[first, (50, 9, "true", 2, 1 << 40), last], None),
+        (&[first], None),
+    ];
+    for (events, omits) in snapshots {
+        let mut cluster = after(ORDERED, &[&earlier, events].concat(), 2);
+        let began = cluster.start_copier().ledger.unchecked_snapshot();
+        assert_eq!(
+            began.map(|it| omits_a_row(it, &cluster).unwrap()),
+            omits,
+            "{events:?}"
+        );
+        if let Some(began) = began.filter(|_| omits == Some(true)) {
+            cluster.edit(2, None);
+            assert!(!omits_a_row(began, &cluster).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_key_that_moves_by_producers_clocks_stops_only_a_table_that_says_it_cannot() {
+    for (options, is_event, proofs) in [("", false, 0), (FIXED, false, 1), (FIXED, true, 0)] {
+        let mut cluster = Cluster::new(options);
+        for partition in [0, 1] {
+            match is_event {
+                true => cluster.send(partition, "u", r#""id": 1, "n": 1"#),
+                false => cluster.write(partition, r#"{"id": 1, "n": 1}"#.into()),
+            }
+        }
+        cluster.copy();
+        assert_eq!(cluster.proofs.len(), proofs, "{options} {is_event}");
+    }
+}
+
+const FIXED: &str = ", key_partition = 'fixed'";

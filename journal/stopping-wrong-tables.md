@@ -1,0 +1,41 @@
+# Declare what a topic cannot show, and stop what it proves wrong
+
+**The problem.** A tester (a model) made a table differ from its source in six ways under Debezium's defaults, while every read succeeded: a truncation, a second snapshot, a NaN, a key that came back with a lower version, a deferrable key, and a key that moved between producers whose clocks disagree.
+This journal had called each unfixable. It had shown only that the right rows are out of reach, and not that the wrong ones must be served.
+
+**The decision.** A fact that no message shows [must be declared](../crates/language/query/src/undeclared.rs) at `CREATE`. A change that [proves](../crates/front/connectors/src/proofs.rs) the table wrong [stops its reads](../crates/cluster/control/src/distrust.rs), and those of all views above it, until `RESUME`.
+Suspicion stops nothing, because people read these tables during incidents.
+
+| Case | Choice | Why not the other |
+|---|---|---|
+| Truncation | Declare that it is sent or never happens. The event stops the table if an older row is there. | Applying it needs an order among partitions, and numbers for deletions that no message stands for. |
+| Second snapshot | [Stop](../crates/front/connectors/src/snapshots.rs) if a row is older than the first row of a snapshot that has ended. | Deleting that row is wrong after a partial snapshot. Stopping at every snapshot punishes the manual's own remedies. |
+| NaN | Declare. | Rejecting every NULL leaves healthy tables stale. |
+| A version that starts again | Declare. | Debezium's repeats look the same once a copier has restarted. |
+| Deferrable key | Declare. Stop if a deletion shows the newer row's values, and not an older one's. | Equal rows, as in a shift of keys, would stop healthy tables if only the table's row were compared. |
+| Moved key | Declare. Stop if `'fixed'` proves false and only producers' clocks decide. | Stopping at each move hits healthy backlogs. |
+| A partition that was visibly rewritten | Stop. | Either guess at what is new can be wrong. But deleted messages that come back with old timestamps only get a notice: stopping there failed a test of a plain crash of the brokers. |
+| Changes dropped before they were copied | Stop a table, unless its topic is compacted. | A stream's loss is bounded by the offsets that the rejects name, and stopping its views would blind people after every long outage. |
+
+**Details.**
+
+- A proof is logged before the fetch that has it is saved, so no read sees a later row beside the wrong ones. Each has an id, so a copier that finds it again after `RESUME` changes nothing.
+- The stop is in the control state, by the stream's id. In the catalog it would have been lost whenever an `ADD COLUMN` that had begun earlier took over.
+- The declarations depend only on the definition. Looking at the topic's settings would have saved some users an option, but `skewproof.streams` could not then list what an older table lacks.
+- Declaring reads nothing again, so the upgrade's step cannot overwrite what SQL wrote.
+
+**What remains.** [`test_known_issues_capture.py`](../tests/known_issues/test_known_issues_capture.py) shows the first four.
+
+| Case | Why it is still open |
+|---|---|
+| A second snapshot under the source's own versions | Such a table keeps no origins of its rows, so nothing says which the snapshot left out. |
+| A snapshot of one row or none, or with a rejected row | Debezium marks a lone row only as the last. Older connectors date each row by itself, so its time says nothing about where the snapshot began. |
+| A column that events lack, as a generated one | A column that only SQL writes looks the same. |
+| Rows go back while Debezium repeats itself | No field [tells a repeat from a late commit](bug-lsn-order.md) for sure, and passing over a late commit would be wrong for good. |
+| A deletion that compaction dropped during a long outage | A hole in the offsets is usually harmless. Proof needs a reading of the whole topic, to find rows whose last message is gone. That was not built. |
+| A default of an added column, a time out of range, and what only schemas show | Nothing is sent. Declarations for these were not added. |
+| A copier restarts between the two changes of a shared key | The replaced row is only in its memory, so the deletion is merely rejected. |
+
+**The tests.** [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs) has each proof beside the healthy histories that resemble it, and the models assert that they never stop. [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py) runs on a real cluster.
+
+**The cost.** Nearly every `CREATE TABLE` that names a topic needs one to four more options. Each snapshot costs one scan of the origins. A partial snapshot stops a healthy table, and so does the truncation of an empty source under its own versions.

@@ -1,0 +1,154 @@
+"""A table must declare what its topic cannot show, and cannot be read once its topic proves it wrong."""
+
+import time
+import uuid
+from pathlib import Path
+
+import psycopg
+import pytest
+
+from support.followed_topics import Changes, await_stop, follow_a_topic_that_grew
+from support.harness import Cluster, Kafka, eventually
+
+COLUMNS = "id INT PRIMARY KEY, v INT"
+EVENTS = "format = 'debezium', truncations = 'sent', primary_key = 'immediate'"
+
+
+def event(op: str, key: int, value: int, made: int, mark: str = "false") -> tuple[object, object]:
+    source = {"connector": "postgresql", "ts_ms": made, "lsn": time.monotonic_ns(), "snapshot": mark}
+    return key, {"op": op, "before" if op == "d" else "after": {"id": key, "v": value}, "source": source}
+
+
+def snapshot(keys: range, made: int) -> list[tuple[object, object]]:
+    return [event("r", it, 1, made, {keys[0]: "first", keys[-1]: "last"}.get(it, "true")) for it in keys]
+
+
+def create_as_written(cluster: Cluster, topic: Changes, columns: str, options: str) -> str:
+    name, source = (
+        f"t_{uuid.uuid4().hex}",
+        f"kafka_topic = '{topic.name}', kafka_brokers = '{topic.connection['bootstrap.servers']}'",
+    )
+    cluster.sql(f"CREATE TABLE {name} ({columns}) WITH ({source}{options and ', '}{options})")
+    return name
+
+
+@pytest.mark.parametrize(
+    ("options", "lacking"),
+    [
+        ("", {"truncations", "primary_key", "timestamps", "nan"}),
+        ("version_column = 'v'", {"truncations", "primary_key", "versions", "nan"}),
+        ("format = 'plain'", {"timestamps"}),
+        ("format = 'debezium', decimals = 'digits'", {"truncations", "primary_key"}),
+        (
+            "format = 'flattened', truncations = 'sent', primary_key = 'deferrable', key_partition = 'fixed', nan = 'never'",
+            {"truncations", "primary_key"},
+        ),
+    ],
+)
+def test_one_error_names_all_that_a_new_table_must_declare(
+    cluster: Cluster, kafka: Kafka, options: str, lacking: set[str]
+) -> None:
+    with pytest.raises(psycopg.errors.InvalidParameterValue) as refusal:
+        create_as_written(cluster, Changes(kafka), f"{COLUMNS}, price NUMERIC", options)
+    named = {it for it in ("truncations", "primary_key", "timestamps", "versions", "nan") if f"{it} = '" in str(refusal.value)}
+    assert named == lacking
+
+
+def test_no_alter_takes_a_needed_declaration_away_and_declaring_undoes_no_statement(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([event("c", 1, 1, 1)])
+    table = topic.table(cluster, COLUMNS, EVENTS)
+    topic.await_copied(cluster, table)
+    cluster.sql(f"UPDATE {table} SET v = 9")
+    cluster.sql(f"ALTER TABLE {table} RESET (nan, timestamps, versions)")
+    for action in "RESET (truncations)", "RESET (format)", "ADD price NUMERIC":
+        with pytest.raises(psycopg.errors.InvalidParameterValue, match="must say"):
+            cluster.sql(f"ALTER TABLE {table} {action}")
+    cluster.sql(f"ALTER TABLE {table} SET (nan = 'never')")
+    cluster.sql(f"ALTER TABLE {table} ADD price NUMERIC")
+    topic.send([event("c", 2, 2, 2)])
+    cluster.await_rows(f"SELECT id, v FROM {table} ORDER BY id", [(1, 9), (2, 2)])
+    assert cluster.sql(f"SELECT undeclared FROM skewproof.streams WHERE stream = '{table}'") == [(None,)]
+
+
+def test_a_deferrable_key_is_refused_in_a_compacted_topic(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka, settings={"cleanup.policy": "compact"})
+    with pytest.raises(psycopg.errors.InvalidParameterValue, match="compacted"):
+        topic.table(cluster, COLUMNS, "format = 'debezium', primary_key = 'deferrable'")
+
+
+def test_a_truncation_stops_a_table_and_its_views_until_it_is_accepted(tmp_path: Path, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([event("c", 1, 1, 1)])
+    with Cluster(tmp_path, "--gateways", 2, workers=2) as cluster:
+        table = topic.table(cluster, COLUMNS, EVENTS)
+        cluster.sql(f"CREATE MATERIALIZED VIEW total AS SELECT sum(v) AS v FROM {table}")
+        cluster.sql("CREATE MATERIALIZED VIEW above AS SELECT max(v) FROM total")
+        cluster.await_rows("SELECT * FROM above", [(1,)])
+        topic.send([(None, {"op": "t", "source": {"connector": "postgresql", "ts_ms": 2, "lsn": 1}}), event("c", 2, 2, 3)])
+        topic.await_copied(cluster, table)
+        for name in table, "total", "above":
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f'"{table}" is stopped: .* was truncated'):
+                cluster.sql(f"SELECT * FROM {name}")
+        assert cluster.sql(f"SELECT kafka_offset FROM {table}_rejected") == [(1,)]
+        assert cluster.sql("SELECT state FROM skewproof.views WHERE view = 'above'") == [("suspended",)]
+        assert cluster.sql(f"SELECT source_state FROM skewproof.streams WHERE stream = '{table}'") == [("failing",)]
+
+        # The stop outlasts a crash and a new view of the table, and copying goes on, with its lookups.
+        cluster.crash()
+        cluster.start()
+        cluster.sql(f"ALTER TABLE {table} ADD w INT")
+        topic.send([event("u", 2, 5, 4)])
+        eventually(lambda: cluster.sql(f"SELECT records FROM skewproof.streams WHERE stream = '{table}'") == [(3,)])
+        await_stop(cluster, "above", "was truncated")
+        cluster.sql(f"ALTER TABLE {table} RESUME")
+        cluster.sql(f"DELETE FROM {table} WHERE id = 1")
+        cluster.sql(f"ALTER TABLE {table} SET (nulls = 'exact')")
+        topic.send([event("c", 3, 10, 5)])
+        cluster.await_rows("SELECT * FROM above", [(15,)])
+
+
+def test_a_table_stops_if_the_newer_of_two_rows_leaves_their_key(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([event("c", 1, 1, 1), event("c", 1, 2, 2), event("d", 1, 2, 2)])
+    await_stop(cluster, topic.table(cluster, COLUMNS, "format = 'debezium', primary_key = 'deferrable'"), "deferrable")
+
+
+def test_only_a_snapshot_that_omits_a_row_stops_a_table(cluster: Cluster, kafka: Kafka) -> None:
+    """The healthy topic is written first, so it has been checked by the time that the other has been twice."""
+    healthy, lossy, now = Changes(kafka, partitions=2), Changes(kafka, partitions=2), int(time.time() * 1000) - 60_000
+    tables = [it.table(cluster, COLUMNS, EVENTS) for it in (healthy, lossy)]
+    for turn in range(3):
+        for topic, keys in (healthy, range(10)), (lossy, range(10 - turn)):
+            for row in snapshot(keys, now + 1000 * turn):
+                topic.send([row], partition=hash(row[0]) % 2, timestamp=now + 1000 * turn)
+        if turn:
+            await_stop(cluster, tables[1], "snapshot")
+            cluster.sql(f"ALTER TABLE {tables[1]} RESUME")
+            cluster.sql(f"DELETE FROM {tables[1]} WHERE id = {10 - turn}")
+    assert [cluster.sql(f"SELECT count(*) FROM {it}") for it in tables] == [[(10,)], [(8,)]]
+
+
+def test_a_table_whose_keys_were_said_to_be_fixed_stops_if_one_moves(cluster: Cluster, kafka: Kafka) -> None:
+    options = "format = 'plain', key_partition = 'fixed'"
+    await_stop(cluster, follow_a_topic_that_grew(cluster, kafka, 60_000, options), "a key has moved")
+
+
+def test_a_table_stops_if_its_topic_drops_changes_before_they_are_copied(tmp_path: Path, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([(1, {"v": 1})])
+    with Cluster(tmp_path, workers=1) as cluster:
+        table = topic.table(cluster, COLUMNS)
+        topic.await_copied(cluster, table)
+        cluster.stop()
+        topic.send([(1, None), (2, {"v": 2})])
+        topic.delete_before(2)
+        cluster.start()
+        await_stop(cluster, table, "dropped changes")
+
+
+@pytest.mark.parametrize("action", ["RENAME __ts_ms TO seen", "RENAME v TO __lsn"])
+def test_a_name_that_says_how_debeziums_field_is_read_cannot_change(cluster: Cluster, kafka: Kafka, action: str) -> None:
+    table = Changes(kafka).table(cluster, f"{COLUMNS}, __ts_ms TIMESTAMPTZ")
+    with pytest.raises(psycopg.NotSupportedError, match="Debezium"):
+        cluster.sql(f"ALTER TABLE {table} {action}")
