@@ -324,7 +324,6 @@ These twelve explain most of the design. Read them in this order.
 - [`count(DISTINCT)` by very many groups took a gateway past its limit](bug-uncounted-sets.md)
 - [Rates and quantiles were wrong with no fault](bug-wrong-rates.md)
 - [Faults of full workers and gateways that are still open](open-faults-of-full-workers.md)
-- [Faults of topics and their formats that are still open](open-faults-of-topics.md)
 
 ### Fixed: SQL and its answers
 

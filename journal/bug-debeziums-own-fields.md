@@ -11,11 +11,12 @@ A tester (a model) found these, some with a real Debezium that flattens its even
 | A flattened row with `__deleted` of `1` or `"True"` was put. | Only `true` was heeded. | Any spelling of a true boolean is. |
 | Under `REPLICA IDENTITY USING INDEX`, every deletion took row 0. | Debezium makes up the key there, even in the message's key. | A deletion whose key is all zeros must match its row's other real values. |
 | A flattened update of the key left the old row, if the source had no primary key. | A message without a key was not doubted. | Such an update must find its row. |
+| With `add.fields=op` alone, an insertion just after another row's deletion was taken for half of a key's update, and its NULL array was rejected. | Two absent LSNs counted as equal. | They no longer do in flattened rows, whose halves have headers. Demanding an LSN of whole events too let a real update's unclear null through. |
 | A `REAL` of 2³⁶ became another number in a wider column. | The schema's type `float` was ignored. | It is read as 32 bits. |
 
 **The tests.** [`flattened.rs`](../crates/front/connectors/src/settling/tests/flattened.rs), and the renaming in [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py). The places of SQL Server and Oracle are from their connectors' fields, and were not run. The last row has no test.
 
-**What remains.** Under `USING INDEX`, an update of the key shows only that its row is missing, as after compaction. It leaves the old row.
-Without LSNs, an insertion just after another row's deletion is taken for half of an update, and may be rejected. Demanding an LSN let a real update's unclear null through.
+**What remains.** Under `USING INDEX`, an update of the key shows only that its row is missing, as after a partial snapshot. So it proves nothing, and leaves the old row.
+A new table must [declare](stopping-wrong-tables.md) that its source has no such identity, and the rejects report such an update if the topic has a snapshot and is not compacted.
 
 **The cost.** A stored table whose version column has such a path is no longer fed, and `skewproof.streams` says why.

@@ -21,7 +21,7 @@ To be sure of such a table, make it again, without a version column. A table tha
 
 **The tests.** [`test_captured_versions.py`](../tests/topics/test_captured_versions.py).
 
-**The cost.** The LSN no longer keeps a repeated event from being applied, so a row can go back for a moment, as in a table without a version column. No field of an event tells a repeat from a late commit for sure.
+**The cost.** The LSN no longer keeps a repeated event from being applied, so a row could go back for a moment, as in a table without a version column. No one field of an event tells a repeat from a late commit for sure, but [two together do](bug-rows-go-back.md).
 The column can hold a greater number than the event's LSN: a snapshot's rows count up from theirs. A copier reads the table's highest version whenever it starts, and until a partition has passed that, each fetch waits for the one before it and reads its rows.
 The note is a new kind of producer in the input, which an earlier build cannot read, and the format of messages was raised for it.
 If partitions are added to the topic, a key that moves starts from its bare LSN again, which can be below the raised ones. Its changes are then [rejected](bug-moved-topic-keys.md). A key [must stay in one partition](../docs/using/change-capture.md).

@@ -9,6 +9,8 @@ The wait for a new schema was rationed for the whole topic.
 **The fix.** An Avro schema with Connect's attributes, or that of an event, is [described](../crates/front/connectors/src/registered/described.rs) as a schema of Connect's, once, and goes beside each value. One reader then has the same doubts about both encodings.
 A zero in an event in Protobuf is rejected if no field of its row can be NULL. Up to eight schemas' numbers a minute each get their own wait.
 
+A binary key such as 123456789 starts as a registry's does, so it cost a wait of 3 s in every minute, and a table was 2.5 s stale on an idle cluster. [One wait in vain](../crates/front/connectors/src/registered/waits.rs) now ends those until the registry has some key's schema, and a table that ignores its keys has none.
+
 Wrapping each value in Connect's envelope would have needed no new path, but adds some kilobytes to every message, and the rejects would quote the schema in place of the row.
 
 **The tests.** [`test_registered_events.py`](../tests/topics/test_registered_events.py). Its schemas are written by hand after Confluent's converters, which were not run.

@@ -9,13 +9,14 @@ Suspicion stops nothing, because people read these tables during incidents.
 | Case | Choice | Why not the other |
 |---|---|---|
 | Truncation | Declare that it is sent or never happens. The event stops the table if an older row is there. | Applying it needs an order among partitions, and numbers for deletions that no message stands for. |
-| Second snapshot | [Stop](../crates/front/connectors/src/snapshots.rs) if a row is older than the first row of a snapshot that has ended. | Deleting that row is wrong after a partial snapshot. Stopping at every snapshot punishes the manual's own remedies. |
+| Second snapshot | [Stop](../crates/front/connectors/src/snapshots.rs) if a row is older than the first row of a snapshot that has ended. | Deleting that row is wrong after a partial snapshot. Stopping at every snapshot punishes the manual's own remedies. Nothing is proved once snapshots have named two source tables, since each shard's leaves out the others' rows. |
 | NaN | Declare. | Rejecting every NULL leaves healthy tables stale. |
 | A version that starts again | Declare. | Debezium's repeats look the same once a copier has restarted. |
 | Deferrable key | Declare. Stop if a deletion shows the newer row's values, and not an older one's. | Equal rows, as in a shift of keys, would stop healthy tables if only the table's row were compared. |
 | Moved key | Declare. Stop if `'fixed'` proves false and only producers' clocks decide. | Stopping at each move hits healthy backlogs. |
 | A partition that was visibly rewritten | Stop. | Either guess at what is new can be wrong. But deleted messages that come back with old timestamps only get a notice: stopping there failed a test of a plain crash of the brokers. |
 | Changes dropped before they were copied | Stop a table, unless its topic is compacted. | A stream's loss is bounded by the offsets that the rejects name, and stopping its views would blind people after every long outage. |
+| A hole in a compacted topic, after a wait longer than `delete.retention.ms` | [Search the topic](bug-dropped-deletions.md), and stop if a row's key has no message left. | Most such holes are harmless. |
 
 **Details.**
 
@@ -31,11 +32,26 @@ Suspicion stops nothing, because people read these tables during incidents.
 | A second snapshot under the source's own versions | Such a table keeps no origins of its rows, so nothing says which the snapshot left out. |
 | A snapshot of one row or none, or with a rejected row | Debezium marks a lone row only as the last. Older connectors date each row by itself, so its time says nothing about where the snapshot began. |
 | A column that events lack, as a generated one | A column that only SQL writes looks the same. |
-| Rows go back while Debezium repeats itself | No field [tells a repeat from a late commit](bug-lsn-order.md) for sure, and passing over a late commit would be wrong for good. |
-| A deletion that compaction dropped during a long outage | A hole in the offsets is usually harmless. Proof needs a reading of the whole topic, to find rows whose last message is gone. That was not built. |
-| A default of an added column, a time out of range, and what only schemas show | Nothing is sent. Declarations for these were not added. |
+| Rows go back while Debezium repeats a source without LSNs | [Only PostgreSQL's events](bug-rows-go-back.md) have two orders to confirm each other. Stopping would hit every healthy restart, and nothing can be declared, since any connector may restart. |
+| A default of an added column, a time out of range, and what only schemas show | [No event proves these](#what-no-event-proves). |
+| A restored topic that has then trimmed all that was copied | It is the same, byte for byte, as a healthy topic after a long outage. The user cannot vouch at `CREATE` that no restore will come. |
 | A copier restarts between the two changes of a shared key | The replaced row is only in its memory, so the deletion is merely rejected. |
 
 **The tests.** [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs) has each proof beside the healthy histories that resemble it, and the models assert that they never stop. [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py) runs on a real cluster.
 
 **The cost.** Nearly every `CREATE TABLE` that names a topic needs one to four more options. Each snapshot costs one scan of the origins. A partial snapshot stops a healthy table, and so does the truncation of an empty source under its own versions.
+
+## What no event proves
+
+Each of these sources writes the same messages as a healthy one, so the table can be neither mended nor stopped.
+
+| The source | Its healthy twin |
+|---|---|
+| `ADD COLUMN c INT DEFAULT 5` | `ADD COLUMN c INT`, and then `SET DEFAULT 5`, which leaves the old rows NULL. A schema that says `NOT NULL` is no proof either, since the connector takes that from the source as it is now, perhaps before it has sent the updates that filled the column. |
+| A time in nanoseconds that is out of range | A NULL. |
+| Without schemas, a NULL that the converter turns into the default | That default itself. |
+| Without schemas, a time whose unit changes | Another time. The table has declared the unit, so that declaration has become false. |
+| An added column whose row's message the topic has dropped | A source that added the column later, and has NULL there. The rejects say so. |
+
+That leaves refusing them at `CREATE`, by a declaration. It was not done. The first is a statement that somebody may run years later, on another system, and the others need settings that are not Debezium's defaults for PostgreSQL or MySQL.
+An option that every table must have, and that its owner cannot check, would be pasted unread, and would weaken the ones that can be checked. This is a judgement, and not a proof that a refusal cannot work.

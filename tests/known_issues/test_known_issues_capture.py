@@ -15,6 +15,10 @@ def event(made: int, op: str, key: int, value: int | None, mark: str = "false") 
     return {"op": op, "after": {"id": key, "n": 1} | ({} if value is None else {"v": value}), "source": source}
 
 
+def put(op: str, value: int) -> dict[str, object]:
+    return {"op": op, "after": {"id": 1, "v": value}, "source": {"connector": "mysql", "ts_ms": value}}
+
+
 FIRST_SNAPSHOT = [event(1, "r", 1, 1, "first"), event(1, "r", 2, 2, "true"), event(1, "r", 3, 3, "last")]
 # For each: options, the topic's values, and the rows that the source is left with.
 UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = {
@@ -25,7 +29,7 @@ UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = 
     ),
     "a second snapshot of one row": ("", [*FIRST_SNAPSHOT, event(2, "r", 2, 2, "last")], [(2, 2)]),
     "a generated column": ("", [event(1, "r", 1, 2, "last"), event(2, "c", 2, None)], [(1, 2), (2, 4)]),
-    "a repeat after a restart": ("", [event(1, "c", 1, 1), event(2, "u", 1, 2), event(1, "c", 1, 1)], [(1, 2)]),
+    "a repeat after a restart, with no LSN": ("", [put("c", 1), put("u", 2), put("c", 1)], [(1, 2)]),
 }
 
 

@@ -9,7 +9,7 @@ import pytest
 from confluent_kafka import Consumer, TopicPartition
 from confluent_kafka.admin import AlterConfigOpType, ConfigEntry, ConfigResource
 
-from support.followed_topics import Changes
+from support.followed_topics import Changes, await_stop
 from support.harness import PATIENCE, Cluster, Kafka, eventually
 from support.registry import Registry
 from support.topics import COUNTS, once_each
@@ -28,6 +28,7 @@ def row(schema: int) -> bytes:
 
 
 def compact_away_the_tombstone(topic: Changes) -> None:
+    """Until partition 1 has lost its message at offset 1. The key 3 is written meanwhile."""
     entries = [ConfigEntry(*it, incremental_operation=AlterConfigOpType.SET) for it in COMPACTED.items()]
     for done in topic.admin.incremental_alter_configs(
         [ConfigResource("topic", topic.name, incremental_configs=entries)]
@@ -44,18 +45,35 @@ def compact_away_the_tombstone(topic: Changes) -> None:
     consumer.close()
 
 
-def test_a_deletion_does_not_vanish_unnoticed_during_an_outage(tmp_path: Path, kafka: Kafka) -> None:
-    topic = Changes(kafka, partitions=2)
-    topic.send([(1, {"v": 0})], partition=1)
+def test_a_table_stops_if_its_topic_has_dropped_a_deletion_during_an_outage_and_not_for_another_hole(
+    tmp_path: Path, kafka: Kafka
+) -> None:
+    lossy, healthy = Changes(kafka, partitions=2), Changes(kafka, partitions=2)
     with Cluster(tmp_path, workers=1) as cluster:
-        table = topic.table(cluster, "id INT PRIMARY KEY, v INT")
-        topic.await_copied(cluster, table)
+        tables = {}
+        for topic in lossy, healthy:
+            topic.send([(1, {"v": 0})], partition=1)
+            topic.send([(10, {"v": 0}), (11, {"v": 0})])
+            tables[topic] = [topic.table(cluster, "id INT PRIMARY KEY, v INT", it) for it in ("", "version_column = 'v'")]
+            for table in tables[topic]:
+                topic.await_copied(cluster, table)
+        # Neither a row whose message has been trimmed nor one that a statement has made proves anything.
+        healthy.delete_before(1)
+        cluster.sql(f"INSERT INTO {tables[healthy][0]} VALUES (4, 0)")
         cluster.crash()
-        topic.send([(1, None), (2, {"v": 0})], partition=1)
-        compact_away_the_tombstone(topic)
+        lossy.send([(1, None), (2, {"v": 0})], partition=1)
+        healthy.send([(2, {"v": 0}), (2, {"v": 1})], partition=1)
+        for topic in lossy, healthy:
+            compact_away_the_tombstone(topic)
         cluster.start()
-        topic.await_copied(cluster, table)
-        cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%delete.retention.ms%'", [(2,)])
+        for table in tables[lossy]:
+            await_stop(cluster, table, "delete.retention.ms")
+            cluster.await_rows(f"SELECT kafka_offset FROM {table}_rejected WHERE error LIKE '%delete.retention.ms%'", [(2,)])
+            cluster.sql(f"ALTER TABLE {table} RESUME")
+            cluster.sql(f"DELETE FROM {table} WHERE id = 1")
+        for table in tables[healthy]:
+            eventually(lambda: f"{table} has no row whose deletion" in (cluster.directory / "output/gateway-0.log").read_text())
+            assert cluster.sql(f"SELECT v FROM {table} WHERE id IN (1, 2, 10) ORDER BY id") == [(0,), (1,), (0,)]
 
 
 def test_a_deletion_does_not_vanish_unnoticed_while_a_table_copies_slowly(tmp_path: Path, kafka: Kafka) -> None:

@@ -15,6 +15,8 @@
 //! A partition that has no leader when an attempt starts is left out of it. The copier says that it
 //! fails meanwhile, and starts again once that partition has a leader. A merge waits for it instead.
 
+mod stopping;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -25,7 +27,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use rdkafka::consumer::Consumer;
-use skewproof_gateway::{Client, Proof};
+use skewproof_gateway::Client;
 use skewproof_input::{Producer, Progress, Records, Refusal, TopicNote};
 use skewproof_net::{CopyProgress, Copying, lock};
 use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
@@ -36,7 +38,7 @@ use crate::contact::{CONTACT_INTERVAL, Contact, LONGEST_PAUSE, LONGEST_SILENCE};
 use crate::describe::{Description, describe};
 use crate::feed::Feed;
 use crate::gathering::{Gathering, Partition};
-use crate::lag::{Ends, Lag, MEASURING_INTERVAL, Saved};
+use crate::lag::{Lag, MEASURING_INTERVAL, Saved};
 use crate::lookups::Lookups;
 use crate::origins::Ledger;
 use crate::overlap::{self, Overlap};
@@ -45,8 +47,7 @@ use crate::registered::Transcoder;
 use crate::rows::{Reads, TableReads};
 use crate::sequence::Sequence;
 use crate::settling::{Settled, Shown, add_origins, settle};
-use crate::snapshots::{self, OMITS_ROWS};
-use crate::stretch::{Finding, Stretch, is_granted, note_of, proof_id};
+use crate::stretch::{Stretch, is_granted, note_of};
 use crate::topics::{Access, BROKER_TIMEOUT};
 use crate::{Share, Topics, holes, latest, readings};
 
@@ -109,13 +110,13 @@ fn repeat<'scope>(
     scope: &'scope Scope<'scope, '_>,
     name: &str,
     interval: Duration,
-    mut work: impl FnMut() + Send + 'scope,
+    mut work: impl FnMut(&Stop) + Send + 'scope,
 ) -> Result<mpsc::Sender<()>> {
     let (sender, receiver) = mpsc::channel();
     let stop = Stop(receiver);
     (std::thread::Builder::new().name(name.into())).spawn_scoped(scope, move || {
         while !stop.comes_within(interval) {
-            work();
+            work(&stop);
         }
     })?;
     Ok(sender)
@@ -214,9 +215,10 @@ impl Copier {
         let progress = self.reads(description).progress()?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let (saved, ends) = (&watch::Sender::default(), lag.newest.subscribe());
+        let holes = &watch::Sender::<Saved>::default();
         std::thread::scope(|scope| {
-            let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
-            let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {
+            let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, |_| awake.renew())?;
+            let _asking = repeat(scope, "contact", CONTACT_INTERVAL, |_| {
                 if describe().is_ok() {
                     answered.renew();
                 }
@@ -228,7 +230,7 @@ impl Copier {
             }
             let note = move || self.note_compaction(access, description);
             let mut is_noted = was_compacted || (progress.is_empty() && note());
-            let note = move || is_noted = is_noted || note();
+            let note = move |_: &Stop| is_noted = is_noted || note();
             let _noting = repeat(scope, "settings", SETTINGS_INTERVAL, note)?;
             let (gathering, feed) = self.resume(
                 (access, readers),
@@ -240,10 +242,13 @@ impl Copier {
             saved.send_replace(gathering.starts());
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
-            let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
+            let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move |_| {
                 let measure = |()| lag.measure(|| saved.borrow().clone());
                 self.report(self.check_health(left_out).and_then(measure));
             })?;
+            let _auditing = (self.stream.table.as_ref())
+                .map(|_| self.keep_auditing(scope, access, description, holes))
+                .transpose()?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || {
                 let now = describe()?;
@@ -253,6 +258,7 @@ impl Copier {
             };
             let may_save = |gathering: &mut Gathering| {
                 let newest = ends.borrow().clone();
+                holes.send_replace(gathering.holes());
                 self.check_snapshot(description, gathering, newest, stop)?;
                 Ok(self.settle(description, gathering)?
                     && is_unchanged()?
@@ -295,54 +301,20 @@ impl Copier {
             .is_some_and(|it| holes::is_said_to_be_compacted(access) && save(it).is_some())
     }
 
-    /// Compares a table with a [snapshot](crate::snapshots) that it has saved whole.
-    fn check_snapshot(
-        &self,
-        topic: &Description,
-        gathering: &mut Gathering,
-        ends: Ends,
-        stop: &Stop,
-    ) -> Result<()> {
-        let saved = gathering.starts();
-        let Some((ledger, shown)) = gathering.ledger.as_mut().zip(self.shown(topic)) else {
-            return Ok(());
-        };
-        let is_saved = |it: &u64| gathering.snapshot.is_saved(*it, holes::now(), ends, &saved);
-        let Some(began) = ledger.unchecked_snapshot().filter(is_saved) else {
-            return Ok(());
-        };
-        if snapshots::omits_a_row(began, &shown)? {
-            let id = proof_id(topic.id, [0, began], OMITS_ROWS);
-            self.distrust([(id, OMITS_ROWS.into())])?;
-        }
-        for (note, value) in ledger.note_checked_snapshot(began) {
-            self.save(&[note_of(&self.stream, &note, value)?], stop);
-        }
-        Ok(())
-    }
-
-    fn distrust(&self, proofs: impl IntoIterator<Item = Finding>) -> Result<()> {
-        for (id, why) in proofs {
-            let relation = self.stream.id;
-            tracing::warn!("the reads of {} are stopped: {why}", self.stream.name);
-            (self.runtime).block_on(self.client.distrust(Proof { relation, id, why }))?;
-        }
-        Ok(())
-    }
-
     fn restart_transcoder(&self) -> Result<()> {
         match &mut *lock(&self.transcoder) {
-            _ if self.topic.encoding == TopicEncoding::Json => {}
             Some(transcoder) => transcoder.restart()?,
-            none => {
-                *none = Some(Transcoder::new(
-                    &self.topic,
-                    self.topics.registry.as_ref(),
-                    self.runtime.clone(),
-                )?)
-            }
+            none => *none = self.new_transcoder()?,
         }
         Ok(())
+    }
+
+    /// `None` if the topic is JSON.
+    fn new_transcoder(&self) -> Result<Option<Transcoder>> {
+        let registry = self.topics.registry.as_ref();
+        (self.topic.encoding != TopicEncoding::Json)
+            .then(|| Transcoder::new(&self.topic, registry, self.runtime.clone()))
+            .transpose()
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.

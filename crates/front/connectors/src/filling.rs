@@ -86,6 +86,7 @@ impl<'a> Filler<'a> {
     fn lacking(&self, message: &Message, values: &Row, row: &Row) -> Option<Vec<usize>> {
         let mut lacking = Vec::new();
         for (at, &(is_left, is_renamed)) in self.columns.iter().enumerate() {
+            let is_left = is_left || message.doubts.twice_named.contains(&at);
             // The field of a renamed column is not read if its former name has passed to another.
             if is_left || row[at] == values[at] || (is_renamed && values[at].is_null()) {
                 continue;

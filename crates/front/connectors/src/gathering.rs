@@ -169,6 +169,12 @@ impl Gathering {
         Saved::from_iter((self.partitions.iter()).map(|(index, it)| (*index, it.stretch.start())))
     }
 
+    /// The partitions' [holes](Stretch::hole).
+    pub fn holes(&self) -> Saved {
+        let hole = |(index, it): (&i32, &Partition)| Some((*index, it.stretch.hole?));
+        self.partitions.iter().filter_map(hole).collect()
+    }
+
     pub fn has_started_too_late(&self) -> bool {
         (self.partitions.values()).any(|it| it.overlap == Overlap::TooShort)
     }

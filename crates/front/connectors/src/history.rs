@@ -159,6 +159,9 @@ impl History {
                 | TopicNote::WasCompacted
                 | TopicNote::SnapshotBegan
                 | TopicNote::SnapshotEnded
+                | TopicNote::SnapshotOf(_)
+                | TopicNote::Hole
+                | TopicNote::HoleSettled
                 | TopicNote::SnapshotsSettled
                 | TopicNote::Floor(_)
                 | TopicNote::Several(_) => {}

@@ -2,7 +2,7 @@
 //!
 //! Compaction leaves only a hole in the offsets, and most holes are harmless: a later change of the same key
 //! follows. But Kafka also drops a tombstone, `delete.retention.ms` after the changes before it. Nothing
-//! then says which row it deleted, so the rejects can only say that there may be one.
+//! then says which row it deleted, so the rejects say that there may be one, and an [audit](crate::audit) looks.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use crate::topics::{Access, BROKER_TIMEOUT};
 
 const IN_AN_OLD_BACKLOG: &str = "the table was further behind in this partition than the \
     topic's delete.retention.ms, and messages before this offset are gone, so rows that were deleted \
-    meanwhile may have stayed here; make the table again";
+    meanwhile may have stayed here; if its reads do not stop, none was found, but for certainty make the table again";
 /// Kafka's default, which is assumed if the brokers do not say.
 const USUAL_TOMBSTONE_LIFE: Duration = Duration::from_secs(24 * 3600);
 

@@ -10,6 +10,7 @@
 //! and then read `copier.rs`.
 
 mod agreement;
+mod audit;
 mod breaks;
 mod changes;
 mod checks;

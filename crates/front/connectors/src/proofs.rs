@@ -65,7 +65,7 @@ fn keeps_truncated_rows(
         shown
             .some_keys(SAMPLE_ROWS + messages.len())?
             .iter()
-            .map(KeyHash::of),
+            .map(|it| KeyHash::of(it)),
     );
     let is_stale = |origin: &Option<Origin>| match origin {
         Some(it) => it.has_row() && is_older(place_of(it, it.sharing.lsn)),

@@ -1,7 +1,7 @@
 //! Reads a topic twice, over separate connections, and gives what [both readings agree](crate::agreement) on.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
@@ -158,8 +158,8 @@ pub struct Reading<'a> {
     consumers: &'a [TopicConsumer; 2],
     topic: &'a str,
     agreement: Agreement,
-    /// For each consumer, the partitions whose end it has met since their last message.
-    at_end: [BTreeSet<i32>; 2],
+    /// For each consumer, the partitions whose end it has met, and whether that was since their last message.
+    at_end: [BTreeMap<i32, bool>; 2],
     is_dry: bool,
 }
 
@@ -175,7 +175,7 @@ impl<'a> Reading<'a> {
             let Some((consumer, message)) = polled else {
                 continue;
             };
-            self.at_end[consumer].remove(&message.partition());
+            (self.at_end[consumer].entry(message.partition())).and_modify(|it| *it = false);
             let fingerprint = fingerprint(&message)?;
             if (self.agreement).confirms(consumer, message.partition(), fingerprint)? {
                 return Ok(Some((fingerprint, message)));
@@ -191,7 +191,12 @@ impl<'a> Reading<'a> {
 
     /// Whether both consumers last met this partition's end. They tell only with [`REPORTS_ENDS`].
     pub fn is_at_end(&self, partition: i32) -> bool {
-        self.at_end.iter().all(|it| it.contains(&partition))
+        (self.at_end.iter()).all(|it| it.get(&partition) == Some(&true))
+    }
+
+    /// Whether each has met it at some time.
+    pub fn has_met_end(&self, partition: i32) -> bool {
+        self.at_end.iter().all(|it| it.contains_key(&partition))
     }
 
     /// Whether the consumers had no message ready when they were last asked.
@@ -219,7 +224,7 @@ impl<'a> Reading<'a> {
                 match self.consumers[consumer].poll(wait) {
                     Some(Ok(message)) => return Ok(Some((consumer, message))),
                     Some(Err(KafkaError::PartitionEOF(partition))) => {
-                        self.at_end[consumer].insert(partition);
+                        self.at_end[consumer].insert(partition, true);
                     }
                     Some(Err(error)) if !is_transient(&error) => return Err(error.into()),
                     _ => {}

@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
-use futures::future::try_join_all;
-use skewproof_gateway::{Client, Hold};
+use futures::future::{join, try_join_all};
+use skewproof_gateway::{Client, Hold, Outlet, Read};
 use skewproof_input::{Producer, Progress};
 use skewproof_query::{
     Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
@@ -134,6 +134,33 @@ impl<'a> TableReads<'a> {
             hold: None,
         }
     }
+
+    /// Gives each row's key to `take`, with its version or NULL. It fails while the table's reads are stopped.
+    pub fn each_key(&self, mut take: impl FnMut(KeyHash, Value)) -> Result<()> {
+        let view = view_of(self.reads.client, self.reads.stream)?;
+        let table = view.table().context("it is no table")?;
+        let selection = columns_of(&view, &[&table.key, table.version.as_slice()].concat());
+        let mut take = |row: &[Value]| {
+            let (key, version) = row.split_at(table.key.len());
+            take(
+                KeyHash::of(key),
+                version.first().cloned().unwrap_or_default(),
+            );
+        };
+        let (outlet, mut pages) = Outlet::new();
+        let reading = async move {
+            let read = Read::Export(&selection, &outlet);
+            self.reads.client.snapshot().await?.read(read).await
+        };
+        let taking = async {
+            while let Some(page) = pages.recv().await {
+                page.rows().for_each(&mut take);
+            }
+        };
+        let (fetched, ()) = self.reads.runtime.block_on(join(reading, taking));
+        fetched?.rows.iter().for_each(|row| take(row));
+        Ok(())
+    }
 }
 
 impl Shown for TableReads<'_> {
@@ -172,9 +199,7 @@ impl Shown for TableReads<'_> {
         let key = &view.table().context("it is no table")?.key;
         self.reads.select(&Selection {
             limit: Some(most),
-            outputs: Vec::from_iter(key.iter().map(|at| Expr::Column(*at, view.columns[*at].ty))),
-            columns: Vec::from_iter(key.iter().map(|at| view.columns[*at].clone())),
-            ..Selection::all(view.clone())
+            ..columns_of(&view, key)
         })
     }
 
@@ -231,16 +256,23 @@ fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
 
 /// Reads the highest value in one column of a table's view.
 fn highest_of(at: usize, view: &Arc<View>) -> Selection {
-    let column = Expr::Column(at, view.columns[at].ty);
     Selection {
         order: vec![SortKey {
-            expr: column.clone(),
+            expr: Expr::Column(at, view.columns[at].ty),
             descending: true,
             nulls_first: false,
         }],
         limit: Some(1),
-        outputs: vec![column],
-        columns: vec![view.columns[at].clone()],
+        ..columns_of(view, &[at])
+    }
+}
+
+/// Reads these columns of every row.
+fn columns_of(view: &Arc<View>, columns: &[usize]) -> Selection {
+    let output = |at: &usize| Expr::Column(*at, view.columns[*at].ty);
+    Selection {
+        outputs: Vec::from_iter(columns.iter().map(output)),
+        columns: Vec::from_iter(columns.iter().map(|at| view.columns[*at].clone())),
         ..Selection::all(view.clone())
     }
 }

@@ -121,6 +121,7 @@ impl Sequence {
                 .iter()
                 .find(has_value)
                 .map(|at| stream.slot(*at));
+            it.twice_named.clone_from(&change.twice_named);
             let columns = 0..self.changes.table().columns.len();
             it.absent = columns.filter(|at| values[*at].is_none()).collect();
         }
@@ -170,6 +171,7 @@ impl Sequence {
             has_renamed_value: false,
             absent: Vec::new(),
             reused_slot: None,
+            twice_named: Vec::new(),
             is_spared: false,
         }
     }

@@ -4,7 +4,8 @@
 //! a snapshot's first and last row. Once the table has all that the topic had after the last, each row of the
 //! source has a change that is no older than the first. A row that has none is not in the source.
 //!
-//! That holds only if none of those changes was rejected. The three times are kept in notes, so a copier that
+//! That holds only if none of those changes was rejected, and only one table of a source writes the topic, unlike the
+//! shards of one that are routed together. The times are kept in notes, so a copier that
 //! starts goes on with the check. A table with a version column of its source's own has no origins to check.
 
 use std::time::Duration;
@@ -61,7 +62,12 @@ pub fn omits_a_row(began: u64, shown: &impl Shown) -> Result<bool> {
         return Ok(true);
     }
     // A statement may have deleted that row. Only a small table can be searched for it.
-    let keys = Vec::from_iter(shown.some_keys(SAMPLE_ROWS)?.iter().map(KeyHash::of));
+    let keys = Vec::from_iter(
+        shown
+            .some_keys(SAMPLE_ROWS)?
+            .iter()
+            .map(|it| KeyHash::of(it)),
+    );
     let is_omitted = |it: &Origin| it.is_put_before(began);
     Ok(keys.len() == SAMPLE_ROWS || shown.origins(&keys)?.iter().flatten().any(is_omitted))
 }

@@ -58,6 +58,8 @@ pub struct Stretch {
     proofs: Vec<Finding>,
     /// The last offset that was deleted before this reading came to it, if there is one.
     pub missed: Option<u64>,
+    /// The value of [`TopicNote::Hole`], if it has to be [audited](crate::audit) or has been since this stretch began.
+    pub hole: Option<u64>,
 }
 
 /// A [proof](skewproof_gateway::Proof)'s id, and what it says.
@@ -157,6 +159,7 @@ impl Stretch {
             notices: Vec::new(),
             proofs: Vec::new(),
             missed: None,
+            hole: Some(value(TopicNote::Hole)).filter(|it| *it > value(TopicNote::HoleSettled)),
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
@@ -265,10 +268,11 @@ impl Stretch {
             self.watches
                 .extract_if(.., |it| it.finds_hole_before(message)),
         );
+        self.reach(message.offset + 1)?;
         if let Some(watch) = alarmed.first() {
             self.give_notice(message.offset, watch.notice.into())?;
+            self.hole = Some(self.position.number());
         }
-        self.reach(message.offset + 1)?;
         Ok(verdict)
     }
 
@@ -332,6 +336,7 @@ impl Stretch {
         self.taken = self.position;
         let mut notes = self.history.take_notes();
         notes.insert(TopicNote::Position, self.position.number());
+        notes.extend(self.hole.map(|it| (TopicNote::Hole, it)));
         notes.extend(highest_version.map(|it| (TopicNote::HighestVersion, it)));
         if stream.table.is_some() {
             self.backlog.reach(self.position.offset());
@@ -487,6 +492,9 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
         | TopicNote::WasCompacted
         | TopicNote::SnapshotBegan
         | TopicNote::SnapshotEnded
+        | TopicNote::SnapshotOf(_)
+        | TopicNote::Hole
+        | TopicNote::HoleSettled
         | TopicNote::SnapshotsSettled => None,
     }
 }

@@ -21,7 +21,8 @@ const TRUNCATIONS: Undeclared = Undeclared {
 };
 const PRIMARY_KEY: Undeclared = Undeclared {
     option: "primary_key",
-    advice: "primary_key = 'immediate' if the source's key is not DEFERRABLE, or else 'deferrable', which needs \
+    advice: "primary_key = 'immediate' if the source's key is not DEFERRABLE and its REPLICA IDENTITY is not \
+        USING INDEX, or 'deferrable' if the key is that, which needs \
         format = 'debezium', no version column of the source's own, and a topic that is not compacted",
 };
 const TIMESTAMPS: Undeclared = Undeclared {

@@ -84,6 +84,12 @@ pub enum TopicNote {
     SnapshotEnded,
     /// No snapshot that began by this time is to be compared with the table.
     SnapshotsSettled,
+    /// A snapshot has come from the source table whose names have this checksum. Its value means nothing.
+    SnapshotOf(u32),
+    /// The `Position` after the last hole that may hide a table's deletion.
+    Hole,
+    /// The last `Hole` for which the table has been compared with its topic.
+    HoleSettled,
 }
 
 impl Producer {

@@ -53,6 +53,8 @@ pub struct Doubts {
     pub applied_slots: Option<usize>,
     /// Present if it comes again only to fill its row.
     pub filling: Option<Filling>,
+    /// The columns that it must not fill, since it has two fields for each.
+    pub twice_named: Vec<usize>,
     /// What nothing can settle. It is applied, and the rejects say this once.
     pub suspicion: Option<&'static str>,
 }

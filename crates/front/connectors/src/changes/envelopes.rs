@@ -217,14 +217,17 @@ impl<'a> Event<'a> {
                 .is_some_and(|it| it != "\"incremental\"")
     }
 
-    /// Which end of its table's snapshot it is, if any. A lone row is marked only as the last.
-    pub fn snapshot_end(&self) -> Option<SnapshotEnd> {
+    /// Which end of its table's snapshot it is, if any, and a checksum of that table's names. A lone row is marked
+    /// only as the last.
+    pub fn snapshot_end(&self) -> Option<(SnapshotEnd, u32)> {
         let mark = (self.op == Op::Read).then(|| self.source_field("snapshot"))??;
-        match mark.trim_matches('"') {
-            "first" | "first_in_data_collection" => Some(SnapshotEnd::First),
-            "last" | "last_in_data_collection" => Some(SnapshotEnd::Last),
-            _ => None,
-        }
+        let end = match mark.trim_matches('"') {
+            "first" | "first_in_data_collection" => SnapshotEnd::First,
+            "last" | "last_in_data_collection" => SnapshotEnd::Last,
+            _ => return None,
+        };
+        let names = ["name", "db", "schema", "table"].map(|it| self.source_field(it).unwrap_or(""));
+        Some((end, crc32fast::hash(names.concat().as_bytes())))
     }
 
     pub fn step(&self) -> Option<Step> {

@@ -79,7 +79,7 @@ pub struct Change<'a> {
     pub is_insertion: bool,
     /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
     pub is_of_snapshot: bool,
-    pub snapshot_end: Option<SnapshotEnd>,
+    pub snapshot_end: Option<(SnapshotEnd, u32)>,
     pub step: Option<Step>,
     /// Whether it adds a row to its source. `None` if its topic does not tell insertions from updates.
     pub adds_row: Option<bool>,
@@ -89,6 +89,8 @@ pub struct Change<'a> {
     pub old_row: Vec<(usize, Value)>,
     /// The same even if it may have. It has not if several rows have had the key.
     pub leaving_row: Vec<(usize, Value)>,
+    /// The renamed columns for which it also has a field of a former name, with another value.
+    pub twice_named: Vec<usize>,
 }
 
 /// A deletion, which the next messages of its partition may be a part of.
@@ -158,9 +160,11 @@ impl Changes {
             lsn: event.source_field("lsn").map(str::to_owned),
             row_key: event.key_json(self.table()),
         });
-        // Headers can be lost on the way, but both parts of the update also have one LSN.
+        // Headers can be lost on the way, but both parts of the update also have one LSN. Flattening keeps
+        // the headers, and leaves out the LSN unless it is asked for.
         let is_first_part = |it: Deletion| {
-            it.lsn.as_deref() == event.source_field("lsn")
+            (it.lsn.is_some() || !event.is_flattened())
+                && it.lsn.as_deref() == event.source_field("lsn")
                 && it.row_key != event.key_json(self.table())
         };
         let updates_key =
@@ -286,6 +290,10 @@ impl Changes {
             _ => Ok(Change {
                 old_row,
                 leaving_row,
+                twice_named: match is_deletion {
+                    true => Vec::new(),
+                    false => paths::twice_named(&self.stream, &event.row),
+                },
                 ..self.finish(values, is_deletion, doubts)?
             }),
         }
@@ -401,6 +409,7 @@ impl Changes {
             may_share_key: false,
             old_row: Vec::new(),
             leaving_row: Vec::new(),
+            twice_named: Vec::new(),
             values,
             doubts,
         })

@@ -31,13 +31,30 @@ fn nested<'a>(row: &Object<'a>, path: &[&str]) -> Option<&'a RawValue> {
     path[1..].iter().try_fold(get(row, path[0])?, inside)
 }
 
+fn find<'a>(row: &Object<'a>, path: &[&str]) -> Option<&'a RawValue> {
+    get(row, &path.join(".")).or_else(|| nested(row, path))
+}
+
+/// The columns for which a row that is named [by columns](by_columns) has another value under a former name.
+/// The option `fields` says which is meant.
+pub fn twice_named(stream: &Stream, row: &Object) -> Vec<usize> {
+    let is_twice_named = |&at: &usize| {
+        let name = &stream.columns[at].name;
+        let differs = |it: &RawValue| row.get(name).is_some_and(|own| own.get() != it.get());
+        let mut former = stream.former_names(at).map(|it| stream.mapping.path_of(it));
+        former.any(|path| find(row, &path).is_some_and(differs))
+            && !stream.mapping.paths.contains_key(name)
+    };
+    Vec::from_iter((0..stream.columns.len()).filter(is_twice_named))
+}
+
 /// Gives those fields the names of the columns that they fill.
 pub fn by_columns<'a>(stream: &Stream, mut row: Object<'a>) -> Object<'a> {
     let mut found = Vec::new();
     for at in 0..stream.columns.len() {
         let paths = paths_of(stream, at);
-        let find = |path: &Vec<&str>| get(&row, &path.join(".")).or_else(|| nested(&row, path));
-        found.extend((!paths.is_empty()).then(|| (at, paths.iter().find_map(find))));
+        let json = paths.iter().find_map(|path| find(&row, path));
+        found.extend((!paths.is_empty()).then_some((at, json)));
     }
     for (at, json) in found {
         row.retain(|field, _| position(&stream.columns, field) != Some(at));

@@ -34,7 +34,7 @@ use crate::snapshots::SnapshotEnd;
 pub struct KeyHash([u8; 15]);
 
 impl KeyHash {
-    pub fn of(key: &Row) -> Self {
+    pub fn of(key: &[Value]) -> Self {
         let mut hasher = Sha256::new();
         for value in key {
             match value {
@@ -116,7 +116,7 @@ pub struct Arrival {
     pub is_insertion: bool,
     /// See [`crate::changes::Change::is_of_snapshot`].
     pub is_of_snapshot: bool,
-    pub snapshot_end: Option<SnapshotEnd>,
+    pub snapshot_end: Option<(SnapshotEnd, u32)>,
     /// Whether it is new, and says that the source was truncated.
     pub truncates: bool,
     pub step: Option<Step>,
@@ -140,6 +140,8 @@ pub struct Arrival {
     pub absent: Vec<usize>,
     /// If it is old, the last slot that it has a value for under a name which another column has had.
     pub reused_slot: Option<usize>,
+    /// If it is old, the columns for which it has [two fields](crate::changes::Change::twice_named).
+    pub twice_named: Vec<usize>,
     /// Whether it has been rejected as the deletion of another row.
     pub is_spared: bool,
 }
@@ -287,7 +289,7 @@ impl Origin {
     fn mark(&self) -> KeyHash {
         let numbers = [self.topic, self.partition as u64, self.place.number()];
         let numbers = numbers.map(|it| Value::Int(it.cast_signed()));
-        KeyHash::of(&[Value::from("\0")].into_iter().chain(numbers).collect())
+        KeyHash::of(&[&[Value::from("\0")][..], &numbers].concat())
     }
 
     fn is_in_partition_of(&self, other: &Self) -> bool {

@@ -1,6 +1,6 @@
 //! What a table notes about each partition, for the keys that have no origin. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_input::{Producer, Progress, SEQUENCE_LIMIT, TopicNote};
 
@@ -32,6 +32,8 @@ impl Past {
                     | TopicNote::SnapshotBegan
                     | TopicNote::SnapshotEnded
                     | TopicNote::SnapshotsSettled
+                    | TopicNote::SnapshotOf(_)
+                    | TopicNote::WasCompacted
             );
             if is_own && *id == topic {
                 notes.insert((**note, *partition), it.next_sequence);
@@ -49,7 +51,10 @@ impl Past {
     /// Notes what has become of a message.
     pub fn note(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) {
         let it = &new.origin;
-        match (new.snapshot_end, it.times.source) {
+        if let Some((_, source)) = new.snapshot_end {
+            self.raise(TopicNote::SnapshotOf(source), it.partition, 1);
+        }
+        match (new.snapshot_end.map(|it| it.0), it.times.source) {
             _ if new.is_old => {}
             _ if !is_applied => self.settle_snapshots(it.partition, it.times.millis),
             (Some(SnapshotEnd::First), Some(made)) => {
@@ -77,7 +82,15 @@ impl Past {
         let began = latest(TopicNote::SnapshotBegan);
         let is_due = latest(TopicNote::SnapshotsSettled) < began
             && began <= latest(TopicNote::SnapshotEnded);
-        began.filter(|_| is_due)
+        let sources = self.notes.keys().map(|it| it.0);
+        let sources = sources.filter(|it| matches!(it, TopicNote::SnapshotOf(_)));
+        began.filter(|_| is_due && BTreeSet::from_iter(sources).len() == 1)
+    }
+
+    /// Whether the topic has a snapshot from its first row on, and so should have each row before its updates.
+    pub fn has_every_row(&self) -> bool {
+        let has = |note| self.all(note).next().is_some();
+        has(TopicNote::SnapshotBegan) && !has(TopicNote::WasCompacted)
     }
 
     pub fn settle_snapshots(&mut self, partition: i32, until_millis: u64) {

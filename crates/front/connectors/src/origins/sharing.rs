@@ -76,6 +76,14 @@ impl Step {
         self.transaction(old).then(in_transaction).is_le()
     }
 
+    /// Whether it is surely a repeat, and of a state that its key has left. Either order can mislead by itself: a
+    /// clock may be set back, and a late commit or a restored source has lower LSNs.
+    pub fn is_outdated(self, old: &Origin) -> bool {
+        self.transaction(old).is_lt()
+            && old.sharing.lsn.is_some_and(|it| self.lsn < it)
+            && old.effect != Effect::Rejected
+    }
+
     fn others(self, old: &Origin) -> Option<u64> {
         (old.sharing.others).filter(|_| old.sharing.lsn.is_some() && self.is_in_transaction_of(old))
     }

@@ -502,7 +502,7 @@ fn a_key_has_the_hash_that_is_stored() {
         KeyHash::of(&key).to_value(),
         Value::from("01hKVaZU+9hs+XYlnkZu")
     );
-    let zero = |it| KeyHash::of(&vec![Value::Double(it)]);
+    let zero = |it| KeyHash::of(&[Value::Double(it)]);
     assert_eq!(zero(0.0), zero(-0.0));
 }
 

@@ -14,27 +14,23 @@ mod protobuf;
 mod registry;
 #[cfg(test)]
 mod tests;
+mod waits;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use skewproof_query::{Topic, contain};
+use skewproof_query::{MessageKey, Topic, contain};
 use tokio::runtime::Handle;
 
 pub use self::json::BEYOND_THE_CALENDAR;
 pub use self::registry::RegistrySettings;
 use self::registry::{Registry, Sources};
+use self::waits::Waits;
 
 /// A new schema may reach one server of a registry this much later than another.
 const NEW_SCHEMA_WAIT: Duration = Duration::from_secs(3);
-/// A topic of other bytes would otherwise have that wait at every message.
-const BETWEEN_WAITS: Duration = Duration::from_secs(60);
-/// But so many different numbers of values' schemas may each have it in that time, if they are small enough
-/// to be a registry's. So a stray message does not cost a new schema its wait.
-const MOST_WAITS: usize = 8;
-const LIKELY_NUMBERS: u32 = 1 << 24;
 const MOST_SCHEMAS: usize = 4096;
 /// How a transcoded key starts. The envelope says that a text's quotes are JSON's.
 pub const KEY_ENVELOPE: &[u8] = br#"{"schema":null,"payload":"#;
@@ -74,8 +70,7 @@ pub struct Transcoder {
     schemas: BTreeMap<(Part, u32), Schema>,
     /// The schema that the registry has last failed to give.
     awaited: Option<(Part, u32)>,
-    /// The schemas that it has lately waited for in vain, and when.
-    waited: BTreeMap<(Part, u32), Instant>,
+    waits: Waits,
 }
 
 impl Transcoder {
@@ -90,7 +85,7 @@ impl Transcoder {
             topic: topic.name.clone(),
             schemas: BTreeMap::new(),
             awaited: None,
-            waited: BTreeMap::new(),
+            waits: Waits::new(topic.spelling.message_key == Some(MessageKey::Other)),
         })
     }
 
@@ -142,14 +137,6 @@ impl Transcoder {
         Ok(self.read(Part::Key, bytes)?.ok().map(wrap))
     }
 
-    fn may_wait(&mut self, part: Part, id: u32) -> bool {
-        self.waited.retain(|_, at| at.elapsed() <= BETWEEN_WAITS);
-        let is_likely = part == Part::Value && id < LIKELY_NUMBERS;
-        let has_room = self.waited.len() < if is_likely { MOST_WAITS } else { 1 };
-        // No schema has the number 0, with which a binary key starts.
-        id != 0 && has_room && !self.waited.contains_key(&(part, id))
-    }
-
     fn fetch(&mut self, part: Part, id: u32) -> Result<()> {
         self.awaited = Some((part, id));
         let subject = match part {
@@ -157,10 +144,15 @@ impl Transcoder {
             Part::Value => format!("{}-value", self.topic),
         };
         let mut sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
-        if sources.is_none() && self.may_wait(part, id) {
+        if sources.is_none() && self.waits.is_allowed(part, id, Instant::now()) {
             std::thread::sleep(NEW_SCHEMA_WAIT);
             sources = self.runtime.block_on(self.registry.sources(id, &subject))?;
-            (self.waited).extend(sources.is_none().then(|| ((part, id), Instant::now())));
+            if sources.is_none() {
+                self.waits.note_vain(part, id, Instant::now());
+            }
+        }
+        if sources.is_some() {
+            self.waits.note_found(part);
         }
         if self.schemas.len() >= MOST_SCHEMAS {
             self.schemas.clear();

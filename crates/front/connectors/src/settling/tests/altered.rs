@@ -250,3 +250,28 @@ fn a_deletion_with_the_greatest_timestamp_can_be_saved() {
         [None, text("first")]
     );
 }
+
+#[test]
+fn a_renamed_column_takes_nothing_from_an_old_field_of_its_new_name() {
+    for kind in KINDS {
+        let mut cluster = Cluster::new(kind);
+        for (id, note) in [(1, "null"), (2, r#""own""#)] {
+            let row = format!(r#""id": {id}, "n": 1, "note": {note}, "memo": "other", "w": 7"#);
+            cluster.send(0, "c", &row);
+        }
+        cluster.copy();
+        for action in ["RENAME note TO memo", "ADD w INT", "SET (nulls = 'exact')"] {
+            cluster.alter(action);
+            cluster.copy();
+            let memos = [1, 2].map(|id| cluster.value(id, "memo"));
+            assert_eq!(memos, [Some(Value::Null), text("own")], "{kind} {action}");
+        }
+        assert_eq!(cluster.value(2, "w"), Some(Value::Int(7)), "{kind}");
+        if kind == ORDERED {
+            assert_eq!(cluster.count_rejects("former names"), 1);
+            cluster.alter("SET (fields = 'memo = memo')");
+            cluster.copy();
+            assert_eq!(cluster.value(2, "memo"), text("other"));
+        }
+    }
+}

@@ -71,3 +71,13 @@ fn any_spelling_of_true_marks_a_deletion() {
         assert_eq!(cluster.value(1, "id"), None, "{flag}");
     }
 }
+
+#[test]
+fn a_flattened_insertion_after_another_rows_deletion_is_no_update_of_a_key() {
+    let mut cluster = Cluster::new(ORDERED);
+    cluster.alter("ADD list JSONB");
+    cluster.write(0, r#"{"id": 1, "__op": "d", "__deleted": "true"}"#.into());
+    cluster.write(0, r#"{"id": 2, "list": null, "__op": "c"}"#.into());
+    cluster.copy();
+    assert_eq!(cluster.value(2, "list"), Some(Value::Null));
+}

@@ -115,3 +115,59 @@ fn a_key_that_moves_by_producers_clocks_stops_only_a_table_that_says_it_cannot()
 }
 
 const FIXED: &str = ", key_partition = 'fixed'";
+
+#[test]
+fn the_snapshots_of_shards_that_share_a_topic_prove_nothing() {
+    for (second_table, omits) in [("a", true), ("b", false)] {
+        let mut cluster = Cluster::new(ORDERED);
+        for (id, table) in [(1, "a"), (2, "a"), (3, second_table), (4, second_table)] {
+            cluster.now += 1;
+            let (mark, now) = (["last", "first"][id % 2], cluster.now);
+            let source = format!(r#"{{"table": "{table}", "ts_ms": {now}, "snapshot": "{mark}"}}"#);
+            let event = format!(r#"{{"op": "r", "after": {{"id": {id}}}, "source": {source}}}"#);
+            cluster.write(0, event);
+        }
+        cluster.copy();
+        let began = cluster.start_copier().ledger.unchecked_snapshot();
+        let is_stopped = began.is_some_and(|it| omits_a_row(it, &cluster).unwrap());
+        assert_eq!(is_stopped, omits);
+    }
+}
+
+#[test]
+fn an_update_of_a_row_that_no_snapshot_had_is_reported_and_stops_nothing() {
+    let (first, last) = ((1, 1, "first", 1, 1), (1, 1, "last", 2, 1));
+    let histories: [(&[Event], usize); 3] = [
+        (&[first, last, (2, 2, "u", 3, 1)], 1),
+        (&[first, last, (2, 2, "u", 2, 2)], 0),
+        (&[last, (2, 2, "u", 3, 1)], 0),
+    ];
+    for (events, reports) in histories {
+        let cluster = after(ORDERED, events, 1);
+        assert_eq!(cluster.count_rejects("USING INDEX"), reports, "{events:?}");
+        assert_eq!(cluster.proofs, [""; 0]);
+    }
+}
+
+#[test]
+fn no_row_goes_back_while_debezium_repeats_itself() {
+    let (first, second) = ((1, 10, "c", 1, 1), (5, 50, "u", 1, 2));
+    let histories: [(&[Event], Option<i64>); 5] = [
+        (&[first, second, first], Some(2)),
+        (&[first, (5, 50, "d", 1, 1), first], None),
+        // A late commit, a clock that was set back, and a transaction that was open across a snapshot.
+        (&[first, second, (5, 20, "u", 1, 3)], Some(3)),
+        (&[first, second, (2, 60, "u", 1, 3)], Some(3)),
+        (&[(5, 50, "last", 1, 2), (2, 20, "u", 1, 3)], Some(3)),
+    ];
+    for (events, n) in histories {
+        for (kind, fetch) in [(ORDERED, 1), (ORDERED, 9), (BY_LSN, 1), (BY_LSN, 9)] {
+            let mut cluster = after(kind, events, fetch);
+            assert_eq!(cluster.value(1, "n"), n.map(Value::Int), "{events:?}{kind}");
+            cluster.alter("SET (nulls = 'exact')");
+            cluster.copy();
+            assert_eq!(cluster.value(1, "n"), n.map(Value::Int), "{events:?}{kind}");
+            assert_eq!(cluster.rejects, [""; 0]);
+        }
+    }
+}

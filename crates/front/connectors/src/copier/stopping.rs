@@ -1,0 +1,112 @@
+//! Runs the checks that compare a whole table with its topic, and stops the reads of what is proved wrong.
+
+use std::sync::mpsc;
+use std::thread::Scope;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use rdkafka::consumer::Consumer;
+use skewproof_gateway::Proof;
+use skewproof_input::{Producer, TopicNote};
+use tokio::sync::watch;
+
+use super::{Copier, Stop, repeat};
+use crate::audit::{Audit, LOST_DELETIONS};
+use crate::describe::{Description, describe};
+use crate::gathering::Gathering;
+use crate::holes;
+use crate::lag::{Ends, MEASURING_INTERVAL, Saved};
+use crate::snapshots::{self, OMITS_ROWS};
+use crate::stretch::{Finding, note_of, proof_id};
+use crate::topics::{Access, BROKER_TIMEOUT};
+
+/// How long an audit that has failed is put off, as each does while the table's reads are stopped.
+const PAUSE_AFTER_AUDIT: Duration = Duration::from_secs(10);
+
+impl Copier {
+    /// Compares a table with a [snapshot](crate::snapshots) that it has saved whole.
+    pub(super) fn check_snapshot(
+        &self,
+        topic: &Description,
+        gathering: &mut Gathering,
+        ends: Ends,
+        stop: &Stop,
+    ) -> Result<()> {
+        let saved = gathering.starts();
+        let Some((ledger, shown)) = gathering.ledger.as_mut().zip(self.shown(topic)) else {
+            return Ok(());
+        };
+        let is_saved = |it: &u64| gathering.snapshot.is_saved(*it, holes::now(), ends, &saved);
+        let Some(began) = ledger.unchecked_snapshot().filter(is_saved) else {
+            return Ok(());
+        };
+        if snapshots::omits_a_row(began, &shown)? {
+            let id = proof_id(topic.id, [0, began], OMITS_ROWS);
+            self.distrust([(id, OMITS_ROWS.into())])?;
+        }
+        for (note, value) in ledger.note_checked_snapshot(began) {
+            self.save(&[note_of(&self.stream, &note, value)?], stop);
+        }
+        Ok(())
+    }
+
+    /// [Audits](crate::audit) a table whenever it has new `holes`, until the result is dropped.
+    pub(super) fn keep_auditing<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        access: Access<'scope>,
+        topic: &'scope Description,
+        holes: &'scope watch::Sender<Saved>,
+    ) -> Result<mpsc::Sender<()>> {
+        let mut settled = Saved::new();
+        repeat(scope, "audit", MEASURING_INTERVAL, move |stop| {
+            let holes = holes.borrow().clone();
+            if holes == settled {
+                return;
+            }
+            match self.audit(access, topic, &holes, stop) {
+                Ok(()) => settled = holes,
+                Err(_) if stop.comes_within(PAUSE_AFTER_AUDIT) => {}
+                Err(error) => tracing::warn!("{} is not audited: {error:#}", self.stream.name),
+            }
+        })
+    }
+
+    fn audit(&self, access: Access, topic: &Description, holes: &Saved, stop: &Stop) -> Result<()> {
+        let mut audit = Audit {
+            table: &self.stream,
+            shown: self.shown(topic).context("it is no table")?,
+            access,
+            topic: (topic.id, topic.partitions),
+            transcoder: self.new_transcoder()?,
+            is_cancelled: &|| stop.comes_within(Duration::ZERO),
+        };
+        let is_wrong = audit.finds_a_deleted_row()?;
+        let now = describe(
+            access.connect(&[])?.client(),
+            &self.topic.name,
+            BROKER_TIMEOUT,
+        )?;
+        ensure!(now.id == topic.id, "its topic has been made again");
+        if !is_wrong {
+            let table = &self.stream.name;
+            tracing::info!("{table} has no row whose deletion its topic is known to have dropped");
+        }
+        for (&partition, &hole) in holes {
+            let id = proof_id(topic.id, [partition as u64, hole], LOST_DELETIONS);
+            self.distrust(is_wrong.then(|| (id, LOST_DELETIONS.into())))?;
+            let note = Producer::TopicNote(topic.id, partition, TopicNote::HoleSettled.into());
+            self.save(&[note_of(&self.stream, &note, hole)?], stop);
+        }
+        Ok(())
+    }
+
+    pub(super) fn distrust(&self, proofs: impl IntoIterator<Item = Finding>) -> Result<()> {
+        for (id, why) in proofs {
+            let relation = self.stream.id;
+            tracing::warn!("the reads of {} are stopped: {why}", self.stream.name);
+            (self.runtime).block_on(self.client.distrust(Proof { relation, id, why }))?;
+        }
+        Ok(())
+    }
+}
