@@ -51,7 +51,7 @@ class Model:
 
     def edit(self, cluster: Cluster, table: str) -> None:
         keys = self.draw.sample(sorted(self.rows.keys() - self.edits.keys()), 20)
-        cluster.sql(f"UPDATE {table} SET v = -1 WHERE id IN {tuple(keys[:10])}")
+        cluster.sql(f"UPDATE {table} SET v = -1, version = version + 1 WHERE id IN {tuple(keys[:10])}")
         cluster.sql(f"DELETE FROM {table} WHERE id IN {tuple(keys[10:])}")
         self.edits |= {key: {-1} for key in keys[:10]} | {key: {None} for key in keys[10:]}
 
