@@ -15,6 +15,8 @@
 //! A partition that has no leader when an attempt starts is left out of it. The copier says that it
 //! fails meanwhile, and starts again once that partition has a leader. A merge waits for it instead.
 
+mod stopping;
+
 use std::cell::LazyCell;
 use std::collections::BTreeMap;
 use std::sync::mpsc::{self, RecvTimeoutError};
@@ -22,11 +24,11 @@ use std::sync::{Arc, Mutex};
 use std::thread::Scope;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, bail};
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use rdkafka::consumer::Consumer;
 use skewproof_gateway::Client;
-use skewproof_input::{Producer, Progress, Records, Refusal};
+use skewproof_input::{Producer, Progress, Records, Refusal, TopicNote};
 use skewproof_net::{CopyProgress, Copying, lock};
 use skewproof_query::{Catalog, Stream, Table, Topic, TopicEncoding};
 use tokio::runtime::Handle;
@@ -45,7 +47,7 @@ use crate::registered::Transcoder;
 use crate::rows::{Reads, TableReads};
 use crate::sequence::Sequence;
 use crate::settling::{Settled, Shown, add_origins, settle};
-use crate::stretch::{Stretch, is_granted};
+use crate::stretch::{Stretch, is_granted, note_of};
 use crate::topics::{Access, BROKER_TIMEOUT};
 use crate::{Share, Topics, holes, latest, readings};
 
@@ -57,6 +59,8 @@ const LONGEST_FAILING_SAVE: Duration = Duration::from_secs(10);
 const CUT_OFF_AFTER: Duration = Duration::from_secs(5);
 /// A table that lacks some origins [recalls](Ledger::recall) about so many changes, as its release did.
 const RECALLED: u64 = 1 << 18;
+/// How often the brokers are asked whether a topic has become compacted.
+const SETTINGS_INTERVAL: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_REFUSAL: Duration = Duration::from_millis(250);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(2);
 
@@ -106,13 +110,13 @@ fn repeat<'scope>(
     scope: &'scope Scope<'scope, '_>,
     name: &str,
     interval: Duration,
-    mut work: impl FnMut() + Send + 'scope,
+    mut work: impl FnMut(&Stop) + Send + 'scope,
 ) -> Result<mpsc::Sender<()>> {
     let (sender, receiver) = mpsc::channel();
     let stop = Stop(receiver);
     (std::thread::Builder::new().name(name.into())).spawn_scoped(scope, move || {
         while !stop.comes_within(interval) {
-            work();
+            work(&stop);
         }
     })?;
     Ok(sender)
@@ -211,14 +215,23 @@ impl Copier {
         let progress = self.reads(description).progress()?;
         let [awake, answered] = &[LONGEST_PAUSE, LONGEST_SILENCE].map(Contact::starting_now);
         let (saved, ends) = (&watch::Sender::default(), lag.newest.subscribe());
+        let holes = &watch::Sender::<Saved>::default();
         std::thread::scope(|scope| {
-            let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, || awake.renew())?;
-            let _asking = repeat(scope, "contact", CONTACT_INTERVAL, || {
+            let _ticking = repeat(scope, "awake", CONTACT_INTERVAL, |_| awake.renew())?;
+            let _asking = repeat(scope, "contact", CONTACT_INTERVAL, |_| {
                 if describe().is_ok() {
                     answered.renew();
                 }
             })?;
             let mut lookups = Lookups::new(access);
+            let was_compacted = readings::was_compacted(&progress, description.id);
+            if was_compacted {
+                lookups.note_past_compaction();
+            }
+            let note = move || self.note_compaction(access, description);
+            let mut is_noted = was_compacted || (progress.is_empty() && note());
+            let note = move |_: &Stop| is_noted = is_noted || note();
+            let _noting = repeat(scope, "settings", SETTINGS_INTERVAL, note)?;
             let (gathering, feed) = self.resume(
                 (access, readers),
                 &mut lookups,
@@ -229,19 +242,13 @@ impl Copier {
             saved.send_replace(gathering.starts());
             // The first measurement comes after a wait, so that a copier that fails at once is never
             // reported as healthy.
-            let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move || {
-                self.report(if self.client.standstill() > CUT_OFF_AFTER {
-                    Err(anyhow!(
-                        "this gateway learns of no new version from the log"
-                    ))
-                } else if let Some(why) = lock(&self.failing_save).clone() {
-                    Err(anyhow!("its records cannot be saved: {why}"))
-                } else if let Some(partition) = left_out.first() {
-                    Err(anyhow!("partition {partition} has no leader"))
-                } else {
-                    lag.measure(|| saved.borrow().clone())
-                });
+            let _measuring = repeat(scope, "lag", MEASURING_INTERVAL, move |_| {
+                let measure = |()| lag.measure(|| saved.borrow().clone());
+                self.report(self.check_health(left_out).and_then(measure));
             })?;
+            let _auditing = (self.stream.table.as_ref())
+                .map(|_| self.keep_auditing(scope, access, description, holes))
+                .transpose()?;
             let is_in_contact = || awake.is_unbroken() && answered.is_unbroken();
             let is_unchanged = || {
                 let now = describe()?;
@@ -250,6 +257,9 @@ impl Copier {
                 anyhow::Ok(is_same && none_is_back && is_in_contact())
             };
             let may_save = |gathering: &mut Gathering| {
+                let newest = ends.borrow().clone();
+                holes.send_replace(gathering.holes());
+                self.check_snapshot(description, gathering, newest, stop)?;
                 Ok(self.settle(description, gathering)?
                     && is_unchanged()?
                     && self.claim_spans(description, gathering, stop)?)
@@ -266,19 +276,45 @@ impl Copier {
         })
     }
 
-    fn restart_transcoder(&self) -> Result<()> {
-        match &mut *lock(&self.transcoder) {
-            _ if self.topic.encoding == TopicEncoding::Json => {}
-            Some(transcoder) => transcoder.restart()?,
-            none => {
-                *none = Some(Transcoder::new(
-                    &self.topic,
-                    self.topics.registry.as_ref(),
-                    self.runtime.clone(),
-                )?)
-            }
+    /// Fails if something keeps it from copying its whole share, although its attempt goes on.
+    fn check_health(&self, left_out: &[i32]) -> Result<()> {
+        if self.client.standstill() > CUT_OFF_AFTER {
+            bail!("this gateway learns of no new version from the log");
+        } else if let Some(why) = &*lock(&self.failing_save) {
+            bail!("its records cannot be saved: {why}");
+        } else if let Some(partition) = left_out.first() {
+            bail!("partition {partition} has no leader");
         }
         Ok(())
+    }
+
+    /// Saves a note if the topic is compacted, and says whether it has.
+    fn note_compaction(&self, access: Access, topic: &Description) -> bool {
+        let save = |partition| {
+            let note = Producer::TopicNote(topic.id, partition, TopicNote::WasCompacted.into());
+            let requests = note_of(&self.stream, &note, 1).ok()?;
+            (self.runtime)
+                .block_on(self.client.save_together(requests))
+                .ok()
+        };
+        (self.partitions(topic).next())
+            .is_some_and(|it| holes::is_said_to_be_compacted(access) && save(it).is_some())
+    }
+
+    fn restart_transcoder(&self) -> Result<()> {
+        match &mut *lock(&self.transcoder) {
+            Some(transcoder) => transcoder.restart()?,
+            none => *none = self.new_transcoder()?,
+        }
+        Ok(())
+    }
+
+    /// `None` if the topic is JSON.
+    fn new_transcoder(&self) -> Result<Option<Transcoder>> {
+        let registry = self.topics.registry.as_ref();
+        (self.topic.encoding != TopicEncoding::Json)
+            .then(|| Transcoder::new(&self.topic, registry, self.runtime.clone()))
+            .transpose()
     }
 
     /// Keeps `saved` at the partitions' next offsets to save.
@@ -363,6 +399,7 @@ impl Copier {
             let (streams, now) = ([&*self.stream, shown.origins], holes::now());
             add_origins(&mut sorted, ledger, streams, &shown, now.as_millis() as u64)?;
         }
+        self.distrust(sorted.iter_mut().flat_map(|it| it.proofs.drain(..)))?;
         let (bad, mut good): (Vec<_>, Vec<_>) =
             sorted.into_iter().map(|it| (it.bad, it.good)).unzip();
         // A change is skipped if another partition's supersedes it, so both go in one entry.
@@ -471,6 +508,13 @@ impl Copier {
             }
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
+            // A compacted topic's start also moves when later messages have replaced the first ones.
+            if let Some(last) = stretch.missed.filter(|it| *it >= stretch.copied_before)
+                && self.stream.table.is_some()
+                && *tombstone_life == Duration::MAX
+            {
+                stretch.prove(last, last, readings::MISSED);
+            }
             if let Some(past) = pasts.get(&partition).filter(|_| stretch.closes_readings()) {
                 let why = [
                     (!self.topic.has_all_origins).then_some(readings::NOT_RECORDED),

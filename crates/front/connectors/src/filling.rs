@@ -86,6 +86,7 @@ impl<'a> Filler<'a> {
     fn lacking(&self, message: &Message, values: &Row, row: &Row) -> Option<Vec<usize>> {
         let mut lacking = Vec::new();
         for (at, &(is_left, is_renamed)) in self.columns.iter().enumerate() {
+            let is_left = is_left || message.doubts.twice_named.contains(&at);
             // The field of a renamed column is not read if its former name has passed to another.
             if is_left || row[at] == values[at] || (is_renamed && values[at].is_null()) {
                 continue;
@@ -114,8 +115,8 @@ impl<'a> Filler<'a> {
 fn stays_null(column: &str) -> String {
     format!(
         "column \"{column}\" has been renamed, and stays NULL although this change has a value for it, as \
-         later ones may, since a statement may have set it so; to fill it, run ALTER TABLE with SET or \
-         RESET of any option"
+         later ones may, since a statement may have set it so; to fill it, SET or RESET an option such as \
+         nulls, even if that changes nothing"
     )
 }
 

@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use arrow::array::RecordBatch;
-use futures::future::try_join_all;
-use skewproof_gateway::{Client, Hold};
+use futures::future::{join, try_join_all};
+use skewproof_gateway::{Client, Hold, Outlet, Read};
 use skewproof_input::{Producer, Progress};
-use skewproof_query::{Expr, Row, Selection, SortKey, Stream, Type, Value, View};
+use skewproof_query::{
+    Comparison, Expr, Operator, Row, Selection, SortKey, Stream, Type, Value, View,
+};
 use tokio::runtime::Handle;
 
-use crate::origins::{KeyHash, Origin};
+use crate::origins::{Effect, KeyHash, Origin};
 use crate::settling::{Lookup, Shown};
 
 /// How long the cluster may take to show what it has saved.
@@ -62,16 +64,24 @@ impl Reads<'_> {
             return Ok(0);
         };
         let selection = highest_of(at, &view_of(self.client, self.stream)?);
-        let rows = self.runtime.block_on(self.client.select(&selection))?;
+        let rows = self.select(&selection)?;
         Ok(match rows.first().and_then(|row| row.first()) {
             Some(&Value::Int(highest)) => u64::try_from(highest).unwrap_or(0),
             _ => 0,
         })
     }
 
+    fn select(&self, selection: &Selection) -> Result<Vec<Row>> {
+        Ok((self.runtime).block_on(self.client.select_even_if_wrong(selection))?)
+    }
+
     fn look_up(&self, view: &Arc<View>, keys: &[&Row], columns: &[usize]) -> Result<Rows> {
         let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
-        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let found = try_join_all(
+            selections
+                .iter()
+                .map(|it| self.client.select_even_if_wrong(it)),
+        );
         let split = |mut key: Row| {
             let values = key.split_off(key.len() - columns.len());
             (key, values)
@@ -96,7 +106,11 @@ impl Reads<'_> {
             ..Selection::all(wide.clone())
         };
         let selections = Vec::from_iter(Selection::lookups(&wide, keys, &[]).map(whole));
-        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
+        let found = try_join_all(
+            selections
+                .iter()
+                .map(|it| self.client.select_even_if_wrong(it)),
+        );
         let mut rows = Rows::new();
         for row in self.runtime.block_on(found)?.into_iter().flatten() {
             ensure!(
@@ -119,6 +133,33 @@ impl<'a> TableReads<'a> {
             origins,
             hold: None,
         }
+    }
+
+    /// Gives each row's key to `take`, with its version or NULL. It fails while the table's reads are stopped.
+    pub fn each_key(&self, mut take: impl FnMut(KeyHash, Value)) -> Result<()> {
+        let view = view_of(self.reads.client, self.reads.stream)?;
+        let table = view.table().context("it is no table")?;
+        let selection = columns_of(&view, &[&table.key, table.version.as_slice()].concat());
+        let mut take = |row: &[Value]| {
+            let (key, version) = row.split_at(table.key.len());
+            take(
+                KeyHash::of(key),
+                version.first().cloned().unwrap_or_default(),
+            );
+        };
+        let (outlet, mut pages) = Outlet::new();
+        let reading = async move {
+            let read = Read::Export(&selection, &outlet);
+            self.reads.client.snapshot().await?.read(read).await
+        };
+        let taking = async {
+            while let Some(page) = pages.recv().await {
+                page.rows().for_each(&mut take);
+            }
+        };
+        let (fetched, ()) = self.reads.runtime.block_on(join(reading, taking));
+        fetched?.rows.iter().for_each(|row| take(row));
+        Ok(())
     }
 }
 
@@ -153,6 +194,43 @@ impl Shown for TableReads<'_> {
         (keys.iter().map(|key| found.get(key).map(read).transpose())).collect()
     }
 
+    fn some_keys(&self, most: usize) -> Result<Vec<Row>> {
+        let view = view_of(self.reads.client, self.reads.stream)?;
+        let key = &view.table().context("it is no table")?.key;
+        self.reads.select(&Selection {
+            limit: Some(most),
+            ..columns_of(&view, key)
+        })
+    }
+
+    fn has_put_before(&self, millis: u64) -> Result<bool> {
+        let view = view_of(self.reads.client, self.origins)?;
+        let compare = |name: &str, how, number: u64| {
+            let at = view.columns.iter().position(|it| it.name == name);
+            let column = Expr::Column(at.context("the origins lack a column")?, Type::BigInt);
+            let number = Expr::Literal(Value::Int(number.cast_signed()), Type::BigInt);
+            anyhow::Ok(Expr::Call(
+                Operator::Compare(how),
+                vec![column, number],
+                Type::Boolean,
+            ))
+        };
+        let is_before = |name| compare(name, Comparison::Less, millis);
+        let has = |effect| compare("effect", Comparison::Equal, effect as u64);
+        let either = |one, other| Expr::Call(Operator::Or, vec![one, other], Type::Boolean);
+        let conditions = vec![
+            either(has(Effect::Put)?, has(Effect::SparedPut)?),
+            either(is_before("source_millis")?, is_before("snapshot_millis")?),
+            is_before("millis")?,
+        ];
+        let found = self.reads.select(&Selection {
+            filter: Some(Expr::Call(Operator::And, conditions, Type::Boolean)),
+            limit: Some(1),
+            ..Selection::all(view.clone())
+        })?;
+        Ok(!found.is_empty())
+    }
+
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {
         let holding = self.reads.client.hold(self.reads.stream, records);
         self.hold = Some(self.reads.runtime.block_on(holding)?);
@@ -178,16 +256,23 @@ fn view_of(client: &Client, stream: &Stream) -> Result<Arc<View>> {
 
 /// Reads the highest value in one column of a table's view.
 fn highest_of(at: usize, view: &Arc<View>) -> Selection {
-    let column = Expr::Column(at, view.columns[at].ty);
     Selection {
         order: vec![SortKey {
-            expr: column.clone(),
+            expr: Expr::Column(at, view.columns[at].ty),
             descending: true,
             nulls_first: false,
         }],
         limit: Some(1),
-        outputs: vec![column],
-        columns: vec![view.columns[at].clone()],
+        ..columns_of(view, &[at])
+    }
+}
+
+/// Reads these columns of every row.
+fn columns_of(view: &Arc<View>, columns: &[usize]) -> Selection {
+    let output = |at: &usize| Expr::Column(*at, view.columns[*at].ty);
+    Selection {
+        outputs: Vec::from_iter(columns.iter().map(output)),
+        columns: Vec::from_iter(columns.iter().map(|at| view.columns[*at].clone())),
         ..Selection::all(view.clone())
     }
 }
