@@ -8,9 +8,8 @@ use skewproof_hypercube::{CellIndex, Transfer};
 use skewproof_join::{MovedKeys, Page, join_graph};
 use skewproof_net::Outcome;
 use skewproof_query::View;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
-use crate::shelf::ABSENT_PAUSE;
 use crate::{Pace, Routable, StateSender};
 
 /// A page is searched for moved values this many times as fast as its rows are sent.
@@ -63,12 +62,7 @@ pub async fn export(
             pace.step().await;
             continue;
         }
-        let routable = loop {
-            match page.try_inputs() {
-                Some(inputs) => break Routable::new(view, inputs),
-                None => sleep(ABSENT_PAUSE).await,
-            }
-        };
+        let routable = Routable::new(view, pace.with_segments(move || page.inputs()).await);
         let rows = routable.hand_over(state_sender.cells(), &transfer);
         let own = kept.as_ref().map(|(index, _)| *index);
         state_sender

@@ -17,14 +17,14 @@ use futures::StreamExt;
 use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
 use futures::stream::FuturesUnordered;
 use skewproof_control::{Layout, ViewId, timing};
-use skewproof_join::has_paused_for_bytes;
+use skewproof_join::Wait;
 use skewproof_net::{Host, Setback, Work};
 use skewproof_slice::Sliced;
 use tokio::sync::{Mutex, Notify};
 use tokio::time::{Instant, sleep};
 
 use crate::Footprints;
-use crate::shelf::ABSENT_PAUSE;
+use crate::shelf::{ABSENT_PAUSE, DISK_PAUSE};
 
 /// Ends a slice even if the clock stands still, as the simulator's does.
 const MAX_STEPS_IN_A_SLICE: u32 = 256;
@@ -243,10 +243,11 @@ impl Pace {
         let work = Box::new(work);
         let mut work = Sliced::new(move || Box::new(work()));
         loop {
-            match work.step() {
-                Some(result) => return *result,
-                None if has_paused_for_bytes() => sleep(ABSENT_PAUSE).await,
-                None => self.step().await,
+            match (work.step(), Wait::take()) {
+                (Some(result), _) => return *result,
+                (None, Some(Wait::Absent)) => sleep(ABSENT_PAUSE).await,
+                (None, Some(Wait::Disk)) => sleep(DISK_PAUSE).await,
+                (None, None) => self.step().await,
             }
         }
     }

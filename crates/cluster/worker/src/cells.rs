@@ -35,9 +35,10 @@ use tokio::time::Instant;
 use crate::assembly::VersionInput;
 use crate::attachment::Attachment;
 use crate::freezing::Limits;
-use crate::hosted::{CutInfo, Done, Hosted, Input};
+use crate::hosted::{Contents, CutInfo, Done, Hosted, Input};
 use crate::limits::{self, Footprint};
-use crate::reads::{CellRead, ReadSlice};
+use crate::loan::{Loan, Progress};
+use crate::reads::CellRead;
 use crate::schedule::{FairQueue, Kind};
 use crate::task::TaskCost;
 
@@ -72,8 +73,12 @@ pub struct Cells {
     is_full: bool,
     /// Since when a view has had to go for want of memory.
     overfull_since: Option<Instant>,
-    /// The cells whose tasks wait for a segment to be fetched. They try again at the next tick.
+    /// The cells whose tasks wait for a segment's bytes. They try again when any have come.
     stalled: BTreeSet<CellId>,
+    /// Those whose shadows do.
+    stalled_shadows: BTreeSet<CellId>,
+    /// Those that are lent.
+    lent: BTreeSet<CellId>,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -251,7 +256,12 @@ impl Cells {
     }
 
     pub fn wake_stalled(&mut self) {
-        (std::mem::take(&mut self.stalled).into_iter()).for_each(|cell| self.wake(cell));
+        let mut stalled = std::mem::take(&mut self.stalled);
+        stalled.append(&mut self.stalled_shadows);
+        for cell in stalled {
+            (self.cells.get_mut(&cell).into_iter()).for_each(|it| it.shadowing.wake_stalled());
+            self.wake(cell);
+        }
     }
 
     /// The memory that frozen rows have left, and that new ones will take before any other. That includes
@@ -611,7 +621,7 @@ impl Cells {
             self.drop_view(view, Setback::Panic);
             return Ok(None);
         };
-        outcome?;
+        self.stalled_shadows.extend(outcome?.then_some(cell));
         self.views.entry(view).or_default().work.build_seconds += timer.elapsed().as_secs_f64();
         self.ready[kind as usize].charge(view, host.now() - started);
         Ok(Some(Slice {
@@ -676,43 +686,41 @@ impl Cells {
         }))
     }
 
-    /// Works on a request for one slice of time.
-    pub fn resume_read(&mut self, mut read: Box<CellRead>, host: &dyn Host) -> ReadSlice {
-        let hosted = self.cells.get_mut(&read.cell);
-        let hosted = hosted.filter(|it| (it.from..=it.until).contains(&read.version));
-        let Some((view, (cell, readers))) = hosted.and_then(|it| Some((it.view, it.idle()?)))
-        else {
-            return ReadSlice::Refused;
-        };
-        let (ends_at, timer) = (host.now() + timing::READ_SLICE, Instant::now());
-        let may_go_on = |rows| {
-            host.note_work(Work::RowsRead(rows));
-            host.now() < ends_at
-        };
-        // A read changes no cell, so a panic costs only that read and its cache.
-        let resume = || read.responder.resume(&mut read.answering, cell, may_go_on);
-        let Some(response) = contain(|| unless_absent(resume)) else {
-            return ReadSlice::Refused;
-        };
-        let Some(response) = response else {
-            return ReadSlice::AwaitsSegment;
-        };
-        self.views.entry(view).or_default().work.read_seconds += timer.elapsed().as_secs_f64();
-        let Some(response) = response else {
-            return ReadSlice::Unfinished(read);
-        };
-        readers.extend(read.reader.map(|reader| (reader, (read.responder, timer))));
-        ReadSlice::Answered(response)
+    /// A cell's contents, for a loan, if it is here and idle, and answers for `version`.
+    pub fn lend(&self, cell: CellId, version: Version) -> Option<Rc<Contents>> {
+        let hosted = self.cells.get(&cell);
+        (hosted.filter(|it| (it.from..=it.until).contains(&version)))?.lend()
     }
 
-    /// A cell, if it is here and idle, and answers for `version`.
-    pub fn readable(&mut self, cell: CellId, version: Version) -> Option<&Cell> {
-        let hosted = self.cells.get_mut(&cell);
-        let hosted = hosted.filter(|hosted| (hosted.from..=hosted.until).contains(&version))?;
-        Some(hosted.idle()?.0)
+    /// Runs work that has `cell` on loan. If it pauses, the cell starts no task until it is taken back.
+    pub fn run_loan<T: 'static>(&mut self, cell: CellId, loan: Loan<T>) -> Progress<T> {
+        let progress = loan.run();
+        if let (Progress::AwaitsDisk(_), Some(hosted)) = (&progress, self.cells.get_mut(&cell)) {
+            hosted.is_lent = true;
+            self.lent.insert(cell);
+        }
+        progress
     }
 
-    /// Charges `view` for time that was spent reading another view on its behalf.
+    /// Wakes the cells whose loans have all ended, and returns their views.
+    pub fn take_back(&mut self) -> Vec<ViewId> {
+        let is_back = |cell: &CellId| self.cells.get_mut(cell).is_none_or(Hosted::take_back);
+        let back = Vec::from_iter(self.lent.extract_if(.., is_back));
+        back.iter().for_each(|cell| self.wake(*cell));
+        Vec::from_iter(
+            back.iter()
+                .filter_map(|cell| Some(self.cells.get(cell)?.view)),
+        )
+    }
+
+    /// Keeps the cache of a subscription whose request has been answered.
+    pub fn end_read(&mut self, read: CellRead) {
+        if let Some((hosted, reader)) = self.cells.get_mut(&read.cell).zip(read.reader) {
+            (hosted.readers).insert(reader, (read.responder, Instant::now()));
+        }
+    }
+
+    /// Charges `view` for time that was spent reading it, or another view on its behalf.
     pub fn note_reading(&mut self, view: ViewId, time: Duration) {
         if let Some(view) = self.views.get_mut(&view) {
             view.work.read_seconds += time.as_secs_f64();

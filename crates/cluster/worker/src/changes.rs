@@ -6,8 +6,10 @@
 //!
 //! All this work is the dependent's, and is charged to it. Dependents get equal shares of the time,
 //! and each one's questions are answered in the order in which they came.
+//!
+//! Reading a page may pause for the disk. It has the surveys meanwhile, so all other work here waits.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, VecDeque};
 use std::rc::Rc;
 
@@ -21,6 +23,7 @@ use skewproof_slice::{Sliced, contain};
 use tokio::time::Instant;
 
 use crate::cells::Cells;
+use crate::loan::{Loan, Progress};
 use crate::schedule::FairQueue;
 use crate::task::TaskCost;
 
@@ -34,8 +37,22 @@ pub struct Changes {
     dependents: BTreeMap<ViewId, Dependent>,
     /// The dependents that have questions or a task: the ordinary ones, and the urgent ones.
     queues: [FairQueue; 2],
-    surveys: Surveys,
+    surveys: Rc<RefCell<Surveys>>,
+    paused: Option<Reading>,
+    /// Whether that waits until some of a segment's bytes have come.
+    is_stalled: bool,
 }
+
+/// The reading of the page for one question.
+struct Reading {
+    caller: Caller,
+    cell: CellId,
+    dependent: ViewId,
+    derivation: Rc<Derivation>,
+    loan: PageLoan,
+}
+
+type PageLoan = Loan<Result<Page, SqlError>>;
 
 /// The work that this worker does for one view that reads others.
 #[derive(Default)]
@@ -43,7 +60,7 @@ struct Dependent {
     /// Oldest first.
     waiting: VecDeque<(Caller, ChangesCall)>,
     /// How it reads each grid of its sources.
-    compiled: BTreeMap<GridId, (Rc<Derivation>, Option<Spans>)>,
+    compiled: BTreeMap<GridId, (Rc<Derivation>, Option<Rc<Spans>>)>,
     task: Option<Task>,
     is_urgent: bool,
     /// That of the layout which it has adopted.
@@ -98,6 +115,9 @@ impl Changes {
 
     /// Whether there is work to do now for an urgent dependent, or else for an ordinary one.
     pub fn has_due(&self, is_urgent: bool, cells: &Cells) -> bool {
+        if self.paused.is_some() {
+            return is_urgent && !self.is_stalled;
+        }
         let mut queued = self.queues[usize::from(is_urgent)].iter();
         queued.any(|view| {
             self.dependents
@@ -116,13 +136,19 @@ impl Changes {
         calls.any(|(_, call)| call.cell == cell && cells.can_answer(cell, call.version))
     }
 
+    pub fn wake_stalled(&mut self) {
+        self.is_stalled = false;
+    }
+
     pub fn drop_unwanted(&mut self) {
         let is_wanted = |caller: &Caller| caller.is_waiting(timing::READ_ABANDONED_AFTER);
         for dependent in self.dependents.values_mut() {
             dependent.waiting.retain(|(caller, _)| is_wanted(caller));
             dependent.task.take_if(|task| !is_wanted(&task.caller));
         }
-        self.surveys.sweep();
+        if self.paused.is_none() {
+            self.surveys.borrow_mut().sweep();
+        }
     }
 
     /// The dependents whose questions are no longer answered.
@@ -145,15 +171,24 @@ impl Changes {
                 .get(&view)
                 .is_some_and(|it| it.is_due(cells))
         };
-        let Some(view) = queue.pop_first(is_due) else {
+        let paused = self.paused.as_ref().map(|it| it.dependent);
+        let Some(view) = paused.or_else(|| queue.pop_first(is_due)) else {
             return;
         };
         let dependent = self.dependents.entry(view).or_default();
         let (started, timer) = (endpoint.host().now(), Instant::now());
-        if contain(|| dependent.advance(layout, cells, &mut self.surveys, endpoint)).is_none() {
+        let advance = || {
+            let reading = (self.paused.take())
+                .or_else(|| dependent.begin_reading(layout, cells, &self.surveys, endpoint));
+            self.paused = reading.and_then(|it| dependent.read(it, cells, endpoint));
+            dependent.run_task(endpoint);
+        };
+        if contain(advance).is_none() {
             dependent.give_up(Setback::Panic);
         }
+        self.is_stalled = self.paused.is_some();
         cells.note_reading(view, timer.elapsed());
+        let queue = &mut self.queues[usize::from(dependent.is_urgent)];
         queue.charge(view, endpoint.host().now() - started);
         if dependent.has_work() {
             queue.push(view, view);
@@ -210,68 +245,94 @@ impl Dependent {
         (self.task, self.given_up) = (None, Some(why));
     }
 
-    /// Runs one slice of the task, or of a new one for the oldest question that is due.
-    fn advance(
+    /// Starts on the oldest question that is due, unless there is a task.
+    fn begin_reading(
         &mut self,
         layout: &Layout,
-        cells: &mut Cells,
-        surveys: &mut Surveys,
+        cells: &Cells,
+        surveys: &Rc<RefCell<Surveys>>,
         endpoint: &Endpoint,
-    ) {
-        let host = endpoint.host();
-        if self.task.is_none()
-            && let Some((caller, call)) =
-                self.first_due(cells).and_then(|at| self.waiting.remove(at))
-        {
-            match self.read(layout, cells, surveys, &call, host) {
-                Ok((page, derivation)) => {
-                    host.note_work(Work::RowsRead(page.compared));
-                    cells.note_compared(call.dependent, page.compared.max(page.examined));
-                    self.task = Some(Task::new(caller, page, derivation));
-                }
-                Err(why) => endpoint.reply(&caller, Reply::Refused(why)),
+    ) -> Option<Reading> {
+        let due = self.first_due(cells).filter(|_| self.task.is_none())?;
+        let (caller, call) = self.waiting.remove(due)?;
+        let (cell, dependent, version) = (call.cell, call.dependent, call.version);
+        let Some((derivation, loan)) = self.borrow(layout, cells, surveys.clone(), call, endpoint)
+        else {
+            let why = format!("a cell does not hold version {version}");
+            endpoint.reply(&caller, Reply::Refused(why));
+            return None;
+        };
+        Some(Reading {
+            caller,
+            cell,
+            dependent,
+            derivation,
+            loan,
+        })
+    }
+
+    /// Reads a page, and makes a task of it. Returns the reading if it has paused.
+    fn read(
+        &mut self,
+        reading: Reading,
+        cells: &mut Cells,
+        endpoint: &Endpoint,
+    ) -> Option<Reading> {
+        let refuse = |why| endpoint.reply(&reading.caller, Reply::Refused(why));
+        match cells.run_loan(reading.cell, reading.loan) {
+            Progress::AwaitsDisk(loan) => return Some(Reading { loan, ..reading }),
+            Progress::Done(Ok(page)) => {
+                endpoint.host().note_work(Work::RowsRead(page.compared));
+                cells.note_compared(reading.dependent, page.compared.max(page.examined));
+                self.task = Some(Task::new(reading.caller, page, reading.derivation));
             }
+            Progress::Done(Err(error)) => refuse(error.message),
+            Progress::MetAbsentBytes => refuse("a segment is being fetched".into()),
+            Progress::Panicked => self.give_up(Setback::Panic),
         }
+        None
+    }
+
+    fn run_task(&mut self, endpoint: &Endpoint) {
         if let Some(task) = &mut self.task
-            && let Some(reply) = task.run(host)
+            && let Some(reply) = task.run(endpoint.host())
         {
             endpoint.reply(&task.caller, reply);
             self.task = None;
         }
     }
 
-    /// Reads the page that `call` asks for.
-    fn read(
+    /// The work of reading the page that `call` asks for, unless its cell does not hold its version.
+    fn borrow(
         &mut self,
         layout: &Layout,
-        cells: &mut Cells,
-        surveys: &mut Surveys,
-        call: &ChangesCall,
-        host: &dyn Host,
-    ) -> Result<(Page, Rc<Derivation>), String> {
-        let gone = || format!("a cell does not hold version {}", call.version);
-        let cell = cells.readable(call.cell, call.version).ok_or_else(gone)?;
-        let source = cell.program().view();
+        cells: &Cells,
+        surveys: Rc<RefCell<Surveys>>,
+        call: ChangesCall,
+        endpoint: &Endpoint,
+    ) -> Option<(Rc<Derivation>, PageLoan)> {
+        let contents = cells.lend(call.cell, call.version)?;
+        let source = contents.cell.program().view();
         let mut grids = (layout.views.get(&source.id).into_iter()).flat_map(|it| &it.grids);
-        let grid = grids.find(|grid| grid.id == call.grid).ok_or_else(gone)?;
-        let dependent = layout.views.get(&call.dependent).ok_or_else(gone)?;
-        let (derivation, spans) = self.compiled.entry(call.grid).or_insert_with(|| {
+        let grid = grids.find(|grid| grid.id == call.grid)?;
+        let dependent = layout.views.get(&call.dependent)?;
+        let compiled = self.compiled.entry(call.grid).or_insert_with(|| {
             let derivation = Derivation::new(source, Program::new(dependent.view.clone()));
             let spans = derivation.spans(&grid.plan);
-            (Rc::new(derivation), spans)
+            (Rc::new(derivation), spans.map(Rc::new))
         });
-        let ends_at = host.now() + timing::WORKER_TURN;
-        let read = || {
+        let ((derivation, spans), endpoint) = (compiled.clone(), endpoint.clone());
+        let ends_at = endpoint.host().now() + timing::WORKER_TURN;
+        let loan = Loan::new(contents, move |cell| {
             derivation.read_page(
                 (cell, (call.grid, call.cell)),
-                spans.as_ref(),
+                spans.as_deref(),
                 &call.request,
-                surveys,
-                &|| host.now() >= ends_at,
+                &mut surveys.borrow_mut(),
+                &|| endpoint.host().now() >= ends_at,
             )
-        };
-        let page = skewproof_join::unless_absent(read).ok_or("a segment is being fetched")?;
-        Ok((page.map_err(|error| error.message)?, derivation.clone()))
+        });
+        Some((compiled.0.clone(), loan))
     }
 }
 

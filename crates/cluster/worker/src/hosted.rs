@@ -105,13 +105,13 @@ pub enum Done {
     Load { loading: Loading, bytes: usize },
 }
 
-struct Contents {
-    cell: Cell,
+pub struct Contents {
+    pub cell: Cell,
     history: Loader,
     freezer: Freezer,
 }
 
-type Task = Sliced<(Box<Contents>, anyhow::Result<Done>)>;
+type Task = Sliced<(Rc<Contents>, anyhow::Result<Done>)>;
 
 /// Each reader's cache, and when it was last used.
 type Readers = BTreeMap<u64, (Responder, Instant)>;
@@ -130,8 +130,10 @@ pub struct Hosted {
     /// Whether its view is critical, or is read by one that is.
     pub is_urgent: bool,
     /// Exactly one of these two is set.
-    contents: Option<Box<Contents>>,
+    contents: Option<Rc<Contents>>,
     task: Option<(Input, Task)>,
+    /// Whether a reader has paused with the contents [on loan](crate::loan), and they have yet to be taken back.
+    pub is_lent: bool,
     /// Oldest first. The version that is being applied stays here, without its rows.
     queue: VecDeque<Queued>,
     pub loads: Loads<Caller>,
@@ -192,8 +194,9 @@ impl Hosted {
             applied: first.born,
             is_twin: false,
             is_urgent: false,
-            contents: Some(Box::new(contents)),
+            contents: Some(Rc::new(contents)),
             task: None,
+            is_lent: false,
             queue: VecDeque::new(),
             loads: Loads::new(),
             plan: first.plan_id,
@@ -380,10 +383,22 @@ impl Hosted {
 
     /// Whether there is work of this kind that can be done now.
     pub fn has(&self, input: Input) -> bool {
-        match input {
-            Input::Version => self.has_version(),
-            Input::History => self.has_load() || self.shadowing.has_work(),
-        }
+        !self.is_lent
+            && match input {
+                Input::Version => self.has_version(),
+                Input::History => self.has_load() || self.shadowing.has_work(),
+            }
+    }
+
+    /// The contents, for a [loan](crate::loan), unless a task is changing them.
+    pub fn lend(&self) -> Option<Rc<Contents>> {
+        self.contents.clone()
+    }
+
+    /// Ends the lending if no reader has the contents any longer, and says whether it did.
+    pub fn take_back(&mut self) -> bool {
+        self.is_lent = (self.contents.as_ref()).is_some_and(|it| Rc::strong_count(it) > 1);
+        !self.is_lent
     }
 
     pub fn has_load(&self) -> bool {
@@ -398,7 +413,7 @@ impl Hosted {
 
     fn review_shadowing(&mut self) {
         let allowance = self.allowance.as_ref().filter(|_| self.may_have_shadow());
-        match self.contents.as_mut().zip(allowance) {
+        match self.contents.as_mut().and_then(Rc::get_mut).zip(allowance) {
             Some((it, allowance)) => self.shadowing.review(&mut it.cell, self.applied, allowance),
             None => self.shadowing.cancel(),
         }
@@ -500,7 +515,9 @@ impl Hosted {
     /// Looks for more of the rows that the next repartition sheds.
     pub fn survey(&mut self) {
         let shedding = (self.repartitions.values_mut()).find_map(|it| it.shedding.as_mut());
-        if let Some((shedding, contents)) = shedding.zip(self.contents.as_mut()) {
+        if let Some((shedding, contents)) =
+            shedding.zip(self.contents.as_mut().and_then(Rc::get_mut))
+        {
             contents.cell.survey(shedding);
         }
     }
@@ -540,13 +557,13 @@ impl Hosted {
         };
         let shadow = self.shadowing.begin_version(cut.time_micros, missed);
         let early = self.resync.as_mut().and_then(|resync| {
-            resync.before_version(&mut contents.cell, version);
+            resync.before_version(&mut own(&mut contents).cell, version);
             resync.early_part(version)
         });
         let resync = self.resync.take_if(|resync| resync.from <= version);
         let allowance = (self.allowance.clone()).map(|it| self.shadowing.share(it, &contents.cell));
         Ok(Some(Sliced::new(move || {
-            let Contents { cell, freezer, .. } = &mut *contents;
+            let Contents { cell, freezer, .. } = own(&mut contents);
             let may_reseal = shadow.is_none() && resync.is_none();
             match shadow.map(|it| it.finish()) {
                 Some(Ok(shadow)) => {
@@ -577,15 +594,15 @@ impl Hosted {
     fn start_load(&mut self) -> Option<Task> {
         let load = self.loads.oldest()?.clone();
         let mut contents = self.contents.take()?;
-        let time_micros = (self.attachment.take())
-            .map(|it| it.take_over(&mut contents.cell, &mut contents.history));
+        let Contents { cell, history, .. } = own(&mut contents);
+        let time_micros = (self.attachment.take()).map(|it| it.take_over(cell, history));
         let allowance = self.allowance.clone();
         Some(Sliced::new(move || {
             let Contents {
                 cell,
                 history,
                 freezer,
-            } = &mut *contents;
+            } = own(&mut contents);
             cell.limit_thawing(allowance.as_ref().map(Allowance::thaw_limit));
             time_micros.into_iter().for_each(|it| cell.expire(it));
             let done = (history.advance(cell, &load))
@@ -612,9 +629,10 @@ impl Hosted {
         Ok(Some(Done::Load { loading, bytes }))
     }
 
-    /// The cell and its readers' caches, unless a task is changing it.
+    /// The cell and its readers' caches, unless a task is changing it or it is on loan.
     pub fn idle(&mut self) -> Option<(&mut Cell, &mut Readers)> {
-        Some((&mut self.contents.as_mut()?.cell, &mut self.readers))
+        let contents = Rc::get_mut(self.contents.as_mut()?)?;
+        Some((&mut contents.cell, &mut self.readers))
     }
 
     /// Drops the caches of the subscriptions that have gone. One whose gateway still holds the version
@@ -632,6 +650,8 @@ impl Hosted {
         let before_first = self.from.saturating_sub(1);
         match self.running() {
             Some(_) => before_first,
+            // Otherwise loans that overlap could keep it from its work for ever.
+            None if self.is_lent && (self.has_version() || self.has_load()) => before_first,
             None if self.applied >= self.until => Version::MAX,
             None => self.applied.max(before_first),
         }
@@ -717,6 +737,10 @@ impl Hosted {
         };
         Some((*plan, time))
     }
+}
+
+fn own(contents: &mut Rc<Contents>) -> &mut Contents {
+    Rc::get_mut(contents).expect("no task starts during a loan")
 }
 
 /// Applies one version to a cell that answers reads from version `from` onwards. It then keeps the versions in `hold`.

@@ -26,6 +26,7 @@ mod headroom;
 mod hosted;
 mod limits;
 mod loads;
+mod loan;
 mod reads;
 mod refusals;
 mod repartition;
@@ -212,6 +213,7 @@ impl Worker {
     /// Lets the work that found a segment's bytes absent try again.
     fn wake_stalled(&mut self) {
         self.reads.wake_stalled();
+        self.changes.wake_stalled();
         self.cells.wake_stalled();
     }
 
@@ -416,6 +418,7 @@ impl Worker {
         self.end_rests(now);
         self.open_gate(true);
         for _ in 0..MAX_TASKS_IN_A_TURN {
+            self.take_back_cells();
             let ready = Kind::ALL.map(|kind| self.is_ready(kind));
             let Some(kind) = self.schedule.next(|kind| ready[kind as usize]) else {
                 break;
@@ -457,6 +460,7 @@ impl Worker {
                 break;
             }
         }
+        self.take_back_cells();
         if !live.is_zero() {
             self.background.pace.note_live_work(live);
         }
@@ -465,6 +469,14 @@ impl Worker {
         }
         self.report_progress();
         Ok(())
+    }
+
+    /// Has the cells whose loans have ended go on. First come the snapshots that could not be taken meanwhile.
+    fn take_back_cells(&mut self) {
+        for view in self.cells.take_back() {
+            (self.background).start_exports(&self.layout, &mut self.cells, view);
+            self.gate.review(view, &self.cells);
+        }
     }
 
     /// Runs one slice of some cell's work, and acts on its outcome.
@@ -612,6 +624,7 @@ impl Worker {
         let since_tick = now - std::mem::replace(&mut self.ticked_at, now);
         (self.endpoint).age_calls(since_tick.min(timing::INQUIRY_INTERVAL));
         self.reads.drop_unwanted();
+        self.take_back_cells();
         self.wake_stalled();
         (self.deferred).retain(|(caller, ..)| caller.is_waiting(timing::READ_ABANDONED_AFTER));
         (self.late).retain(|(caller, _)| caller.is_waiting(timing::READ_ABANDONED_AFTER));

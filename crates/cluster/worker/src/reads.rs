@@ -8,16 +8,19 @@
 //! readers take turns, and so do the one-off reads of one reader. A subscription's requests are
 //! answered one at a time and in the order in which they came, which its protocol relies on.
 //!
-//! Those to a critical view are *urgent*, and have a share of the worker's time to themselves.
+//! Those to a critical view are *urgent*, and have a share of the worker's time to themselves. So is a read
+//! that has paused with its cell [on loan](crate::loan), since the cell's versions wait for it.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use skewproof_control::{CellId, Version, timing};
-use skewproof_net::{Caller, Endpoint, Reply};
+use skewproof_net::{Caller, Endpoint, Reply, Work};
 use skewproof_serve::{Answering, Request, Responder, Response};
+use tokio::time::Instant;
 
 use crate::cells::Cells;
+use crate::loan::{Loan, Progress};
 
 const MAX_WAITING_READS: usize = 4096;
 /// A long one-off read can come to hold many megabytes, so only the oldest few go on at a time.
@@ -51,12 +54,14 @@ struct Read {
     is_standing: bool,
     /// Whether its view is critical, or is read by one that is.
     has_urgent_view: bool,
+    /// The request that has been begun, between two slices or in the middle of one.
     begun: Option<Box<CellRead>>,
+    paused: Option<(CellId, Loan<ReadSlice>)>,
     requests: std::vec::IntoIter<(CellId, Request)>,
     responses: Vec<Response>,
     /// A copy of the request that has been begun, if its cell has segments.
     again: Option<(CellId, Request)>,
-    /// Whether it waits until the next tick, for a segment.
+    /// Whether it waits until some of a segment's bytes have come.
     is_stalled: bool,
     spent: Duration,
     /// The number of its last slice, among those of all reads.
@@ -73,15 +78,8 @@ pub struct CellRead {
     pub answering: Answering,
 }
 
-/// The outcome of one slice of a [`CellRead`].
-pub enum ReadSlice {
-    Unfinished(Box<CellRead>),
-    Answered(Response),
-    /// The cell is not here, or does not answer for that version.
-    Refused,
-    /// It needed a segment that is being fetched, and must start again.
-    AwaitsSegment,
-}
+/// The outcome of one slice of a request.
+type ReadSlice = (Box<CellRead>, Option<Response>);
 
 impl Reads {
     /// Adds a read. If there are too many, the oldest is dropped, and its caller finds it lost.
@@ -104,6 +102,7 @@ impl Reads {
             is_standing: requests.iter().any(|(_, request)| request.is_standing()),
             has_urgent_view: view.is_some_and(|(view, _)| cells.is_urgent(view)),
             begun: None,
+            paused: None,
             requests: requests.into_iter(),
             responses: Vec::new(),
             again: None,
@@ -117,10 +116,10 @@ impl Reads {
     fn due<'a>(&'a self, cells: &'a Cells) -> impl Iterator<Item = (usize, &'a Read)> {
         let (mut subscribers, mut long_reads) = (BTreeSet::new(), 0);
         let is_free = move |(_, read): &(usize, &Read)| match read.is_standing {
-            true => subscribers.insert(read.reader),
+            true => subscribers.insert(read.reader) || read.paused.is_some(),
             false => {
                 long_reads += usize::from(read.is_long());
-                !read.is_long() || long_reads <= MAX_RUNNING_LONG_READS
+                !read.is_long() || long_reads <= MAX_RUNNING_LONG_READS || read.paused.is_some()
             }
         };
         // A read that is not due yet holds nothing back, since it may be one that was given up.
@@ -164,6 +163,7 @@ impl Reads {
             let distance = read.reader.wrapping_sub(last_reader.wrapping_add(1));
             // A short read is finished before the next is begun.
             (
+                read.paused.is_none(),
                 must_wait,
                 distance,
                 read.last_slice * u64::from(read.is_long()),
@@ -202,15 +202,20 @@ impl Read {
     /// The cells that it has yet to hear from, in order.
     fn cells(&self) -> impl Iterator<Item = CellId> {
         let later = self.requests.as_slice().iter().map(|(cell, _)| *cell);
-        self.begun.iter().map(|begun| begun.cell).chain(later)
+        let paused = self.paused.iter().map(|(cell, _)| *cell);
+        (self.begun.iter().map(|it| it.cell))
+            .chain(paused)
+            .chain(later)
     }
 
     fn is_due(&self, cells: &Cells) -> bool {
-        (self.cells().next()).is_none_or(|cell| cells.can_answer(cell, self.version))
+        self.paused.is_some()
+            || (self.cells().next()).is_none_or(|cell| cells.can_answer(cell, self.version))
     }
 
     fn is_urgent(&self) -> bool {
-        self.has_urgent_view && self.is_standing && self.spent < URGENT_FOR
+        self.paused.is_some()
+            || (self.has_urgent_view && self.is_standing && self.spent < URGENT_FOR)
     }
 
     fn is_long(&self) -> bool {
@@ -224,6 +229,7 @@ impl Read {
     /// Runs one slice. Returns the reply once there is nothing more to do.
     fn advance(&mut self, cells: &mut Cells, endpoint: &Endpoint) -> Option<Reply> {
         if self.begun.is_none()
+            && self.paused.is_none()
             && let Some((cell, request)) = self.requests.next()
         {
             let reader = request.is_standing().then_some(self.reader);
@@ -234,23 +240,58 @@ impl Read {
                 return Some(Reply::Refused("the read met an internal error".into()));
             }
         }
-        match (self.begun.take()).map(|begun| cells.resume_read(begun, endpoint.host())) {
-            Some(ReadSlice::Unfinished(begun)) => self.begun = Some(begun),
-            Some(ReadSlice::Answered(response)) => self.responses.push(response),
-            // A subscription has lost its cache, so it will be told that it is out of step.
-            Some(ReadSlice::AwaitsSegment) if self.again.is_some() => {
-                let all = self.again.take().into_iter().chain(&mut self.requests);
-                (self.requests, self.is_stalled) = (Vec::from_iter(all).into_iter(), true);
+        let gone = || Reply::Refused(format!("a cell no longer holds version {}", self.version));
+        let slice = match self.begun.take() {
+            Some(begun) => match next_slice(begun, cells, endpoint) {
+                None => return Some(gone()),
+                slice => slice,
+            },
+            None => self.paused.take(),
+        };
+        if let Some((cell, loan)) = slice {
+            let (timer, progress) = (Instant::now(), cells.run_loan(cell, loan));
+            if let Some((view, _)) = cells.applied_by(cell) {
+                cells.note_reading(view, timer.elapsed());
             }
-            Some(ReadSlice::Refused | ReadSlice::AwaitsSegment) => {
-                let why = format!("a cell no longer holds version {}", self.version);
-                return Some(Reply::Refused(why));
+            match progress {
+                Progress::Done((begun, None)) => self.begun = Some(begun),
+                Progress::Done((begun, Some(response))) => {
+                    cells.end_read(*begun);
+                    self.responses.push(response);
+                }
+                Progress::AwaitsDisk(loan) => {
+                    (self.paused, self.is_stalled) = (Some((cell, loan)), true);
+                }
+                // A subscription has lost its cache, so it will be told that it is out of step.
+                Progress::MetAbsentBytes if self.again.is_some() => {
+                    let all = self.again.take().into_iter().chain(&mut self.requests);
+                    (self.requests, self.is_stalled) = (Vec::from_iter(all).into_iter(), true);
+                }
+                Progress::MetAbsentBytes | Progress::Panicked => return Some(gone()),
             }
-            None => {}
         }
         let is_done = self.cells().next().is_none();
         is_done.then(|| Reply::Read(std::mem::take(&mut self.responses)))
     }
+}
+
+/// One slice of a request's work, unless its cell is not here or does not answer for its version.
+fn next_slice(
+    mut read: Box<CellRead>,
+    cells: &Cells,
+    endpoint: &Endpoint,
+) -> Option<(CellId, Loan<ReadSlice>)> {
+    let (id, contents) = (read.cell, cells.lend(read.cell, read.version)?);
+    let (ends_at, endpoint) = (endpoint.host().now() + timing::READ_SLICE, endpoint.clone());
+    let loan = Loan::new(contents, move |cell| {
+        let may_go_on = |rows| {
+            endpoint.host().note_work(Work::RowsRead(rows));
+            endpoint.host().now() < ends_at
+        };
+        let response = read.responder.resume(&mut read.answering, cell, may_go_on);
+        (read, response)
+    });
+    Some((id, loan))
 }
 
 #[cfg(test)]

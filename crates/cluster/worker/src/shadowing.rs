@@ -10,7 +10,7 @@ use std::rc::Rc;
 
 use anyhow::Context;
 use skewproof_control::Version;
-use skewproof_join::{Allowance, Cell, Freezer, NextStep};
+use skewproof_join::{Allowance, Cell, Freezer, NextStep, Wait};
 use skewproof_net::Section;
 use skewproof_slice::Sliced;
 
@@ -73,7 +73,7 @@ pub struct Preparation {
     /// The shadow's size when it was last idle, or else the cell's when it was copied.
     bytes: usize,
     allowance: Allowance,
-    /// Whether it waits for a segment. It tries again after the cell's next version.
+    /// Whether it waits for a segment. It tries again when some bytes have come.
     is_stalled: bool,
 }
 
@@ -177,7 +177,6 @@ impl Shadowing {
                 let gained = input.gained.iter().map(|it| it.rows * ROW_BYTES);
                 it.missed_bytes += size_of::<Missed>() + bytes.chain(gained).sum::<usize>();
                 it.missed.push(input);
-                it.is_stalled = false;
                 self.stage = Stage::Preparing(it);
             }
             other => self.stage = other,
@@ -185,14 +184,21 @@ impl Shadowing {
         None
     }
 
+    /// Lets a shadow that waits for a segment try again.
+    pub fn wake_stalled(&mut self) {
+        if let Stage::Preparing(it) = &mut self.stage {
+            it.is_stalled = false;
+        }
+    }
+
     pub fn has_work(&self) -> bool {
         matches!(&self.stage, Stage::Preparing(it) if it.is_behind() && !it.is_stalled)
     }
 
-    /// Runs one slice of the shadow's work.
-    pub fn run(&mut self, mut may_go_on: impl FnMut() -> bool) -> anyhow::Result<()> {
+    /// Runs one slice of the shadow's work, and says whether it now waits for a segment.
+    pub fn run(&mut self, mut may_go_on: impl FnMut() -> bool) -> anyhow::Result<bool> {
         let Stage::Preparing(it) = &mut self.stage else {
-            return Ok(());
+            return Ok(false);
         };
         let mut is_stalled = false;
         it.run(|| {
@@ -200,7 +206,7 @@ impl Shadowing {
             !is_stalled && may_go_on()
         })?;
         it.is_stalled = is_stalled;
-        Ok(())
+        Ok(is_stalled)
     }
 
     /// The memory that the shadow takes.
@@ -244,7 +250,7 @@ impl Preparation {
         );
         while self.is_behind() {
             self.run(|| false)?;
-            skewproof_slice::end_step();
+            Wait::take().map_or_else(skewproof_slice::end_step, Wait::pause);
         }
         Ok(self.idle.expect("no work is under way"))
     }

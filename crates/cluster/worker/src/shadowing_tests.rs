@@ -22,7 +22,7 @@ const SCRIPT: &str = "CREATE STREAM s (k BIGINT, t BIGINT); CREATE MATERIALIZED 
 const STEP: Version = 200;
 const KEYS_A_SECOND: i64 = 1000;
 
-fn cell() -> Hosted {
+pub fn cell() -> Hosted {
     let mut catalog = Catalog::default();
     catalog.apply_all(SCRIPT).unwrap();
     let grid = Grid {
@@ -46,8 +46,8 @@ fn cell() -> Hosted {
     hosted
 }
 
-/// Applies a version at that many seconds, with a record for each key. Returns how many steps it took.
-fn apply(hosted: &mut Hosted, version: Version, keys: Range<i64>) -> usize {
+/// Queues a version at that many seconds, with a record for each key.
+pub fn receive(hosted: &mut Hosted, version: Version, keys: Range<i64>) {
     let (program, second) = (hosted.program.clone(), version as i64);
     let times = Int64Array::from_iter_values(keys.clone().map(|_| second));
     let columns = [Int64Array::from_iter_values(keys), times].map(|it| Arc::new(it) as _);
@@ -73,6 +73,11 @@ fn apply(hosted: &mut Hosted, version: Version, keys: Range<i64>) -> usize {
         checkpoint_attempt: None,
     });
     (hosted.receive(cut, sections.into(), Vec::new(), Instant::now())).unwrap();
+}
+
+/// Applies such a version, and returns how many steps that took.
+pub fn apply(hosted: &mut Hosted, version: Version, keys: Range<i64>) -> usize {
+    receive(hosted, version, keys);
     let mut steps = 1;
     while hosted.run(Input::Version, || false).unwrap().is_none() {
         steps += 1;

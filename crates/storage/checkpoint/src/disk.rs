@@ -3,19 +3,22 @@
 //! Nothing here is trusted. Readers check what they read, and a process uses no file that it did not write.
 //! Copies are appended to a large file, and freed by punching holes in it. No place is ever written twice,
 //! so a disk that has lost writes can give zeros, but never another copy's bytes.
+//!
+//! The kernel caches as much of the file as it has memory to spare for, and a caller's own thread reads only what is
+//! there. The rest is read by threads that do nothing else, and so is never queued behind a write.
 
+use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, LazyLock, MutexGuard, PoisonError};
 use std::time::UNIX_EPOCH;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use tokio::runtime::Handle;
+use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::sync::Mutex;
 
 use crate::folder::check_room;
@@ -23,8 +26,16 @@ use crate::folder::check_room;
 const FILE_PREFIX: &str = "segments-";
 /// A file takes no more copies once it is this long. It is deleted with its last one.
 const FILE_BYTES: u64 = 16 << 30;
-/// A file's pages are dropped from the kernel's cache whenever this much has been read from it.
-const CACHED_BYTES: u64 = 64 << 20;
+/// A file remembers this many of the reads that are expected.
+const MAX_EXPECTED: usize = 1024;
+/// The threads that wait for reads. They allocate next to nothing.
+const READING_THREADS: usize = 16;
+
+static READERS: LazyLock<Runtime> = LazyLock::new(|| {
+    let mut runtime = Builder::new_current_thread();
+    let runtime = runtime.thread_name("disk-reads");
+    (runtime.max_blocking_threads(READING_THREADS).build()).expect("it needs no resources")
+});
 
 /// A real disk, or the simulator's.
 #[async_trait]
@@ -34,12 +45,21 @@ pub trait Disk: Send + Sync + 'static {
 }
 
 /// Some bytes on a disk. Dropping it frees their room.
+///
+/// Whatever is read may be damaged.
+#[async_trait]
 pub trait DiskCopy: Send + Sync {
-    /// Reads a part, on the caller's thread. The bytes may be damaged.
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+    /// Reads a part, unless that would mean waiting, or fails. The disk is then asked for it.
+    fn read_at_once(&self, range: Range<u64>) -> Option<Vec<u8>>;
 
-    /// Says that a part is about to be read.
-    fn prefetch(&self, _range: Range<u64>) {}
+    /// Reads a part, and leaves the caller's thread free meanwhile.
+    async fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// Reads a part, and makes the caller's thread wait.
+    fn read_blocking(&self, range: Range<u64>) -> io::Result<Vec<u8>>;
+
+    /// Says that a part is about to be read. It is asked for together with the next that is not at hand.
+    fn expect(&self, _range: Range<u64>) {}
 }
 
 pub(crate) struct LocalDisk {
@@ -56,7 +76,8 @@ struct CacheFile {
     file: File,
     path: PathBuf,
     threads: Handle,
-    cached_bytes: AtomicU64,
+    /// The newest last.
+    expected: std::sync::Mutex<VecDeque<Range<u64>>>,
 }
 
 struct LocalCopy(Arc<CacheFile>, Range<u64>);
@@ -92,9 +113,8 @@ impl Disk for LocalDisk {
             let copy = LocalCopy(file.clone(), start..start + bytes.len() as u64);
             *tail = Some((file.clone(), copy.1.end.next_multiple_of(PAGE_BYTES)));
             file.file.write_all_at(&bytes, start)?;
-            // Only pages that have been written out can be dropped, and only now would a failure show.
+            // Only now would a failure show.
             file.file.sync_data()?;
-            advise(&file.file, copy.1.clone(), Advice::Forget);
             Ok(Arc::new(copy))
         };
         self.threads.spawn_blocking(append).await?
@@ -113,13 +133,19 @@ impl CacheFile {
             file,
             path,
             threads,
-            cached_bytes: AtomicU64::new(0),
+            expected: Default::default(),
         })
     }
 
-    fn advise_later(self: &Arc<Self>, range: Range<u64>, advice: Advice) {
-        let cache = self.clone();
-        (self.threads).spawn_blocking(move || advise(&cache.file, range, advice));
+    fn expected(&self) -> MutexGuard<'_, VecDeque<Range<u64>>> {
+        self.expected.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Has the disk work on all the reads that are expected. Most are in the cache by now, and cost little.
+    fn fetch_expected(self: &Arc<Self>) {
+        let (cache, expected) = (self.clone(), std::mem::take(&mut *self.expected()));
+        let fetch = move |range| advise(&cache.file, range, Advice::Fetch);
+        READERS.spawn_blocking(move || expected.into_iter().rev().for_each(fetch));
     }
 }
 
@@ -129,29 +155,67 @@ impl Drop for CacheFile {
     }
 }
 
+impl LocalCopy {
+    /// A buffer for a part, and the part's place in the file.
+    fn buffer_for(&self, range: Range<u64>) -> (Vec<u8>, u64) {
+        let length = (range.end - range.start) as usize;
+        (vec![0; length], self.1.start + range.start)
+    }
+}
+
+#[async_trait]
 impl DiskCopy for LocalCopy {
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
-        let (Self(cache, place), length) = (self, range.end - range.start);
-        let mut bytes = vec![0; length as usize];
-        (cache.file).read_exact_at(&mut bytes, place.start + range.start)?;
-        if (cache.cached_bytes).fetch_add(length + PAGE_BYTES, Ordering::Relaxed) > CACHED_BYTES {
-            cache.cached_bytes.store(0, Ordering::Relaxed);
-            cache.advise_later(0..0, Advice::Forget);
+    fn read_at_once(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let (mut bytes, at) = self.buffer_for(range.clone());
+        if read_cached(&self.0.file, &mut bytes, at) {
+            return Some(bytes);
         }
-        Ok(bytes)
+        self.expect(range);
+        self.0.fetch_expected();
+        None
     }
 
-    fn prefetch(&self, range: Range<u64>) {
-        let range = self.1.start + range.start..self.1.start + range.end;
-        advise(&self.0.file, range, Advice::Fetch);
+    async fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (cache, (mut bytes, at)) = (self.0.clone(), self.buffer_for(range));
+        let read = move || cache.file.read_exact_at(&mut bytes, at).map(|()| bytes);
+        READERS.spawn_blocking(read).await?
+    }
+
+    fn read_blocking(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        let (mut bytes, at) = self.buffer_for(range);
+        self.0.file.read_exact_at(&mut bytes, at).map(|()| bytes)
+    }
+
+    fn expect(&self, range: Range<u64>) {
+        let mut expected = self.0.expected();
+        if expected.len() == MAX_EXPECTED {
+            expected.pop_front();
+        }
+        expected.push_back(self.1.start + range.start..self.1.start + range.end);
     }
 }
 
 impl Drop for LocalCopy {
     fn drop(&mut self) {
         let pages = self.1.start..self.1.end.next_multiple_of(PAGE_BYTES);
-        self.0.advise_later(pages, Advice::Free);
+        let cache = self.0.clone();
+        (self.0.threads).spawn_blocking(move || advise(&cache.file, pages, Advice::Free));
     }
+}
+
+/// Fills `bytes` from the kernel's cache, if all are there. A file system that cannot tell, such as one in memory,
+/// is simply read.
+fn read_cached(file: &File, bytes: &mut [u8], at: u64) -> bool {
+    #[cfg(target_os = "linux")]
+    {
+        use rustix::io::{Errno, ReadWriteFlags, preadv2};
+        let buffers = &mut [io::IoSliceMut::new(bytes)];
+        match preadv2(file, buffers, at, ReadWriteFlags::NOWAIT) {
+            Err(Errno::OPNOTSUPP | Errno::NOSYS | Errno::INVAL) => {}
+            read => return read == Ok(bytes.len()),
+        }
+    }
+    file.read_exact_at(bytes, at).is_ok()
 }
 
 fn remove(path: &Path) {
@@ -165,7 +229,6 @@ const PAGE_BYTES: u64 = 4096;
 enum Advice {
     NoReadAhead,
     Fetch,
-    Forget,
     Free,
 }
 
@@ -179,7 +242,6 @@ fn advise(file: &File, range: Range<u64>, advice: Advice) {
     let _harmless = match advice {
         Advice::NoReadAhead => hint(Hint::Random),
         Advice::Fetch => hint(Hint::WillNeed),
-        Advice::Forget => hint(Hint::DontNeed),
         Advice::Free => fallocate(file, hole, start, length),
     };
 }
@@ -206,7 +268,27 @@ mod tests {
             tokio::task::yield_now().await;
             file.file.read_exact_at(&mut freed, 2 * PAGE_BYTES).unwrap();
         }
-        assert_eq!(copies[0].read(4990..5000).unwrap(), [1; 10]);
-        assert_eq!(copies[1].read(0..10).unwrap(), [3; 10]);
+        assert_eq!(copies[0].read(4990..5000).await.unwrap(), [1; 10]);
+        assert_eq!(copies[1].read_blocking(0..10).unwrap(), [3; 10]);
+    }
+
+    #[tokio::test]
+    async fn a_part_that_is_not_at_hand_comes_without_being_waited_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(folder.path(), Handle::current());
+        let bytes = Vec::from_iter((0..100_000_u32).map(|it| (it % 251) as u8));
+        let copy = disk.write(bytes.clone().into()).await.unwrap();
+        #[cfg(target_os = "linux")]
+        {
+            let file = disk.tail.lock().await.clone().unwrap().0;
+            rustix::fs::fadvise(&file.file, 0, None, rustix::fs::Advice::DontNeed).unwrap();
+        }
+        let read = loop {
+            match copy.read_at_once(5000..70_000) {
+                Some(read) => break read,
+                None => tokio::task::yield_now().await,
+            }
+        };
+        assert_eq!(read, bytes[5000..70_000]);
     }
 }

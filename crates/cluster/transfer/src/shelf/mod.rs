@@ -13,6 +13,7 @@
 mod chunks;
 mod segment;
 mod trial;
+mod waiting;
 
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -38,6 +39,8 @@ use crate::Blobs;
 
 /// How often absent bytes are asked for again.
 pub(crate) const ABSENT_PAUSE: Duration = Duration::from_millis(20);
+/// How often a background job looks whether the disk has answered.
+pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
 /// A segment stays in memory for this long after a write has failed, or after it had to be fetched whole.
 const DISK_RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// After a loss, the disk gets no only copy for this long. Otherwise the recovery might lose one too.
@@ -81,7 +84,7 @@ struct Shared {
 enum Chore {
     /// A segment has no copy on the disk, and nobody is seeing to it.
     Copy(Weak<Segment>),
-    /// A read from a store that has no threads of its own.
+    /// A read from the disk, or from a store that has no threads of its own.
     Read(BoxFuture<'static, ()>),
 }
 

@@ -14,6 +14,7 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use super::chunks::CHUNK_BYTES;
+use super::waiting::in_time;
 use super::{ABSENT_PAUSE, Chore, Shared, Trial};
 
 /// An attempt that is given up is soon followed by another. So one that none has followed for this long
@@ -72,8 +73,20 @@ impl Places {
 impl SegmentFile for Segment {
     fn read(&self, range: Range<u64>) -> Option<Vec<u8>> {
         match self.at_hand() {
+            (None, Some(disk)) => {
+                let read = self.shared.read(&*disk, range);
+                read.inspect_err(|_| self.reject()).ok()
+            }
+            _ => self.read_at_once(range),
+        }
+    }
+
+    fn read_at_once(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        match self.at_hand() {
             (Some(bytes), _) => Some(bytes[range.start as usize..range.end as usize].to_vec()),
-            (_, Some(disk)) => disk.read(range).inspect_err(|_| self.reject()).ok(),
+            (_, Some(disk)) => {
+                (disk.read_at_once(range.clone())).or_else(|| self.probe(disk, range))
+            }
             (None, None) => {
                 self.ask_store(std::slice::from_ref(&range))?;
                 let read = self.shared.chunks.read(self.number, range);
@@ -88,9 +101,9 @@ impl SegmentFile for Segment {
     fn prefetch(&self, ranges: &[Range<u64>]) {
         match self.at_hand() {
             (None, None) => drop(self.ask_store(ranges)),
-            (None, Some(disk)) if ranges.len() > 1 => {
+            (None, Some(disk)) => {
                 for run in ranges.chunk_by(|a, b| a.end == b.start) {
-                    disk.prefetch(run[0].start..run[run.len() - 1].end);
+                    disk.expect(run[0].start..run[run.len() - 1].end);
                 }
             }
             _ => {}
@@ -184,7 +197,7 @@ impl Segment {
                 ((Some(bytes), _), _) => return Ok(bytes),
                 ((_, Some(disk)), _) => {
                     let is_intact = move |bytes: &Vec<u8>| crc32fast::hash(bytes) == checksum;
-                    let read = move || disk.read(0..length).ok().filter(is_intact);
+                    let read = move || disk.read_blocking(0..length).ok().filter(is_intact);
                     match store.compute(read).await? {
                         Some(bytes) => return Ok(bytes.into()),
                         None => self.reject(),
@@ -247,6 +260,20 @@ impl Segment {
             }
         }
         Some(())
+    }
+
+    /// Reads a part that nobody waits for, so that a disk which can no longer give it is found out.
+    fn probe(&self, disk: Arc<dyn DiskCopy>, range: Range<u64>) -> Option<Vec<u8>> {
+        let (segment, read) = (
+            self.itself.clone(),
+            async move { in_time(&*disk, range).await },
+        );
+        self.shared.add(Chore::Read(Box::pin(async move {
+            if let (Err(_), Some(segment)) = (read.await, segment.upgrade()) {
+                segment.reject();
+            }
+        })));
+        None
     }
 
     fn count_miss(&self) -> u64 {

@@ -67,7 +67,10 @@ pub(crate) struct PackedBlock {
 
 impl PackedBlock {
     pub(super) fn read(file: &dyn SegmentFile, range: Range<u64>) -> Self {
-        let mut bytes = read_piece(file, range);
+        Self::of_piece(read_piece(file, range))
+    }
+
+    pub(super) fn of_piece(mut bytes: Vec<u8>) -> Self {
         let mut rest = &bytes[..];
         let (rows, columns): (usize, usize) = take(&mut rest);
         let mut at = bytes.len() - rest.len();

@@ -69,7 +69,7 @@ use serde::de::DeserializeOwned;
 
 pub use attach::Attaching;
 pub(crate) use fan_out::Owed;
-pub use file::{MemoryShelf, SegmentFile, Shelf, has_paused_for_bytes, unless_absent};
+pub use file::{MemoryShelf, SegmentFile, Shelf, Wait, has_paused_for_bytes, unless_absent};
 pub use pace::{Allowance, Freezer};
 pub(crate) use pages::FrozenPage;
 pub(crate) use record::RecordReader;

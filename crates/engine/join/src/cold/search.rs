@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use super::block::PackedBlock;
 use super::directory::Slots;
+use super::file::piece_at_hand;
 use super::layout::Layout;
 use super::segment::Segment;
 use super::{Cold, Tier};
@@ -193,6 +194,19 @@ impl Cold {
                 .map(|it| copies[it.order].bytes_of(it.block));
             file.prefetch(&Vec::from_iter(ranges));
         }
+    }
+
+    /// Puts a block in the cache, unless that would mean waiting. Its bytes are then on their way.
+    pub fn load_at_once(&self, tier: &Tier, address: Address) -> bool {
+        let load = || {
+            let Segment { copies, file, .. } = &tier.segments[address.segment];
+            let piece = piece_at_hand(&**file, copies[address.order].bytes_of(address.block))?;
+            let block = Arc::new(PackedBlock::of_piece(piece));
+            (self.blocks).insert(tier.cache_key(address), Arc::clone(&block), block.bytes());
+            Some(block)
+        };
+        let cached = self.blocks.get(tier.cache_key(address));
+        cached.or_else(load).is_some()
     }
 
     pub fn block(&self, tier: &Tier, address: Address) -> Arc<PackedBlock> {

@@ -460,6 +460,14 @@ impl<'a> Reading<'a> {
         }
         Fetched { rows, boxes }
     }
+
+    /// Whether some [ids of a scan](Self::ids_below) can be read without waiting. If not, they are being fetched.
+    pub fn is_at_hand(&self, ids: Range<u32>) -> bool {
+        self.frozen().is_none_or(|frozen| {
+            let place = frozen.place_of(ids.start, true);
+            place.is_none_or(|(address, ..)| frozen.cold.load_at_once(frozen.tier, address))
+        })
+    }
 }
 
 /// The most of some fixed columns that start an order, and their ordinals.

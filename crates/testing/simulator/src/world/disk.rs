@@ -1,8 +1,10 @@
 //! Workers' own disks, which can be slow or full, and can lose or damage what they hold.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -12,6 +14,11 @@ use tokio::time::sleep;
 use crate::random::{Random, lock};
 use crate::world::bucket::BucketHealth;
 
+/// One part in this many is not at hand, unless it is among the last few that were read from its copy.
+const PARTS_A_MISS: u64 = 8;
+const CACHED_PARTS: usize = 16;
+const READ_TIME: Duration = Duration::from_millis(1);
+
 /// The disks of all machines. Clones share everything.
 #[derive(Clone)]
 pub struct Disks {
@@ -20,8 +27,8 @@ pub struct Disks {
     random: Random,
 }
 
-/// `None` if it cannot be read.
-struct Held(Mutex<Option<Bytes>>);
+/// The bytes, unless they cannot be read, and where the cached parts start.
+struct Held(Mutex<Option<Bytes>>, Mutex<VecDeque<u64>>);
 
 impl Disks {
     pub fn new(random: Random) -> Self {
@@ -62,15 +69,33 @@ impl Disk for Disks {
         if health.full || self.random.chance(health.failure) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        let (copy, mut copies) = (Arc::new(Held(Mutex::new(Some(bytes)))), lock(&self.copies));
+        let (copy, mut copies) = (
+            Arc::new(Held(Mutex::new(Some(bytes)), Mutex::default())),
+            lock(&self.copies),
+        );
         copies.retain(|copy| copy.strong_count() > 0);
         copies.push(Arc::downgrade(&copy));
         Ok(copy)
     }
 }
 
+#[async_trait]
 impl DiskCopy for Held {
-    fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+    fn read_at_once(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let misses =
+            range.end.is_multiple_of(PARTS_A_MISS) && !lock(&self.1).contains(&range.start);
+        self.read_blocking(range).ok().filter(|_| !misses)
+    }
+
+    async fn read(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
+        sleep(READ_TIME).await;
+        let mut cached = lock(&self.1);
+        cached.push_front(range.start);
+        cached.truncate(CACHED_PARTS);
+        self.read_blocking(range)
+    }
+
+    fn read_blocking(&self, range: Range<u64>) -> io::Result<Vec<u8>> {
         let bytes = lock(&self.0).clone().ok_or(io::ErrorKind::Other)?;
         Ok(bytes[range.start as usize..range.end as usize].to_vec())
     }
