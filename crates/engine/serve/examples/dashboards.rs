@@ -7,6 +7,8 @@
 mod support;
 
 use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -16,6 +18,7 @@ use clap::Parser;
 use futures::FutureExt;
 use skewproof_feed::{Feed, SECOND, Settings};
 use skewproof_hypercube::{Partitioning, Plan, Planner, Situation, Traffic};
+use skewproof_join::{Allowance, Freezer, MemoryShelf, SegmentFile, Shelf};
 use skewproof_query::plan::Source;
 use skewproof_query::{Catalog, Selection};
 use skewproof_serve::{Cells, Standing, aggregate, select};
@@ -27,6 +30,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// The threads that load the feed, which is not measured.
 const LOADERS: u64 = 6;
+/// The plan is made for so many moments of the feed at once, since no cell is ever moved.
+const SAMPLES: u64 = 16;
 
 #[derive(Parser)]
 struct Args {
@@ -58,19 +63,60 @@ struct Args {
     /// Leave out the measurements of new cells and of one-off reads.
     #[arg(long)]
     no_reads: bool,
+    /// Have each cell freeze rows to stay within so many MiB.
+    #[arg(long)]
+    hot_mib: Option<usize>,
     #[command(flatten)]
     feed: Settings,
 }
 
-/// The plan that the planner settles on after some seconds of the feed.
-fn settled_plan(feed: &Feed, grid: &Grid, workers: usize) -> Plan {
+/// How many blocks and listings have been read from segments.
+static DISK_READS: AtomicUsize = AtomicUsize::new(0);
+
+/// Keeps segments in memory, and counts the reads that a disk would have.
+struct Disk;
+struct File(Arc<dyn SegmentFile>);
+
+impl Shelf for Disk {
+    fn put(&self, bytes: Vec<u8>) -> Arc<dyn SegmentFile> {
+        Arc::new(File(MemoryShelf.put(bytes)))
+    }
+}
+
+impl SegmentFile for File {
+    fn read(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        DISK_READS.fetch_add(1, Relaxed);
+        self.0.read(range)
+    }
+
+    fn reject(&self) {}
+
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// The feed, and how far the cells have got in it.
+struct Loader {
+    feed: Feed,
+    micros: u64,
+    allowance: Option<Allowance>,
+    freezers: Vec<Freezer>,
+}
+
+/// The plan that the planner settles on for samples of so many seconds of the feed.
+fn settled_plan(feed: &Feed, grid: &Grid, workers: usize, seconds: u64) -> Plan {
     let mut planner = Planner::new(grid.graph.clone(), Partitioning::SkewAware);
     let mut plan = planner.guess(workers);
     for report in 0..24 {
         let mut traffic = Traffic::new(&grid.graph);
         for (index, stream) in feed.streams().iter().enumerate() {
-            let batch = feed.between(index, report * SECOND / 4..(report + 1) * SECOND / 4);
-            for (inputs, fingerprints) in grid.project(stream.name, &batch) {
+            let sample = |at: u64| {
+                let first = at * seconds * SECOND / SAMPLES + report * SECOND / 4;
+                let batch = feed.between(index, first..first + SECOND / 4 / SAMPLES);
+                grid.project(stream.name, &batch)
+            };
+            for (inputs, fingerprints) in (0..SAMPLES).flat_map(sample) {
                 traffic.observe(inputs.alias(), inputs.len(), &fingerprints, &|_, _| {
                     String::new()
                 });
@@ -101,7 +147,11 @@ fn preload(feed: &Feed, grid: &mut Grid) {
     grid.seal(1);
 }
 
-fn load(feed: &Feed, grid: &mut Grid, micros: Range<u64>) {
+/// Makes a version of so much more of the feed.
+fn load(loader: &mut Loader, grid: &mut Grid, micros: u64) {
+    let (feed, allowance) = (&loader.feed, &loader.allowance);
+    let micros = loader.micros..loader.micros + micros;
+    loader.micros = micros.end;
     let edge = |share| micros.start + (micros.end - micros.start) * share / LOADERS;
     let route = |share| {
         let streams = feed.streams().iter().enumerate();
@@ -118,9 +168,15 @@ fn load(feed: &Feed, grid: &mut Grid, micros: Range<u64>) {
     });
     let each = grid.cells.len().div_ceil(LOADERS as usize);
     thread::scope(|scope| {
-        for (chunk, cells) in grid.cells.chunks_mut(each).enumerate() {
+        let chunks = (grid.cells.chunks_mut(each)).zip(loader.freezers.chunks_mut(each));
+        for (chunk, (cells, freezers)) in chunks.enumerate() {
             let parcels = &parcels;
-            scope.spawn(move || deliver(parcels, chunk * each, cells));
+            scope.spawn(move || {
+                deliver(parcels, chunk * each, cells);
+                for (cell, freezer) in cells.iter_mut().zip(freezers) {
+                    freezer.end_task(cell, allowance.clone());
+                }
+            });
         }
     });
     grid.seal(1);
@@ -157,12 +213,12 @@ fn dashboards(feed: &Feed, view: &str) -> (Vec<String>, String) {
     )
 }
 
-/// Round trips, requests, kB each way, then ms at the gateway, in all cells and in the slowest.
-type Figures = [f64; 7];
+/// Round trips, requests, kB each way, then ms at the gateway, in all cells and in the slowest, and disk reads.
+type Figures = [f64; 8];
 
 fn measure(grid: &Grid, work: impl FnOnce()) -> Figures {
     grid.take_cost();
-    let start = cpu_time();
+    let (start, reads) = (cpu_time(), DISK_READS.load(Relaxed));
     work();
     let (elapsed, cost): (_, Cost) = (cpu_time() - start, grid.take_cost());
     let ms = |time: Duration| time.as_secs_f64() * 1e3;
@@ -175,6 +231,7 @@ fn measure(grid: &Grid, work: impl FnOnce()) -> Figures {
         ms(elapsed - cost.in_cells),
         ms(cost.in_cells),
         ms(cost.in_slowest),
+        (DISK_READS.load(Relaxed) - reads) as f64,
     ]
 }
 
@@ -187,6 +244,7 @@ fn print_heading() {
         "gateway ms",
         "cells ms",
         "slowest ms",
+        "disk reads",
     ];
     println!(
         "{:<18}{}",
@@ -251,10 +309,9 @@ fn measure_aggregates(catalog: &Catalog, grid: &Grid, view: &str) {
 
 fn measure_subscriptions(
     args: &Args,
-    feed: &Feed,
+    loader: &mut Loader,
     grid: &mut Grid,
     selections: Vec<Selection>,
-    now: &mut u64,
 ) {
     let mut standing = Standing::new(selections[0].view.clone());
     let mut readers = Vec::from_iter(selections.into_iter().map(|it| standing.subscribe(it, 0)));
@@ -271,8 +328,7 @@ fn measure_subscriptions(
     print("all connect", &advance(grid));
     for repeat in 0..=args.repeats {
         let mut version = |micros| {
-            load(feed, grid, *now..*now + micros);
-            *now += micros;
+            load(loader, grid, micros);
             advance(grid)
         };
         for _ in 0..args.gap * repeat.min(1) {
@@ -283,7 +339,7 @@ fn measure_subscriptions(
             version(args.version_ms * 1000);
         }
         let samples = Vec::from_iter((0..args.versions).map(|_| version(args.version_ms * 1000)));
-        println!("at second {}", *now / SECOND);
+        println!("at second {}", loader.micros / SECOND);
         summarise(&samples);
     }
     for (name, cells) in [("five new cells", 5), ("all cells new", args.cells)] {
@@ -298,6 +354,8 @@ fn measure_subscriptions(
 
 fn main() {
     let args = Args::parse();
+    let filter = tracing_subscriber::EnvFilter::from_default_env();
+    tracing_subscriber::fmt().with_env_filter(filter).init();
     let feed = Feed::new(Settings {
         rate: args.rate,
         ..args.feed.clone()
@@ -311,19 +369,28 @@ fn main() {
         .expect("a view of the feed")
         .clone();
     let mut grid = Grid::new(&view);
-    grid.replace_cells(settled_plan(&feed, &grid, args.cells));
+    let each_repeat = args.versions * args.version_ms / 1000;
+    let seconds = args.loaded + each_repeat + args.repeats * (args.gap + each_repeat);
+    grid.replace_cells(settled_plan(&feed, &grid, args.cells, seconds));
     println!("{}", grid.plan().explain(&grid.graph).join("\n"));
     preload(&feed, &mut grid);
-    (0..args.loaded)
-        .for_each(|second| load(&feed, &mut grid, second * SECOND..(second + 1) * SECOND));
-
     let (queries, poll) = dashboards(&feed, &args.view);
-    let mut now = args.loaded * SECOND;
+    let loader = &mut Loader {
+        feed,
+        micros: 0,
+        allowance: args.hot_mib.map(|mib| Allowance {
+            bytes: mib << 20,
+            shelf: Arc::new(Disk),
+        }),
+        freezers: grid.cells.iter().map(|_| Freezer::default()).collect(),
+    };
+    (0..args.loaded).for_each(|_| load(loader, &mut grid, SECOND));
+
     for only in &args.only {
         println!("dashboards with {only:?}");
         let chosen = queries.iter().filter(|sql| sql.contains(only));
         let selections = chosen.map(|sql| selection(&catalog, sql)).collect();
-        measure_subscriptions(&args, &feed, &mut grid, selections, &mut now);
+        measure_subscriptions(&args, loader, &mut grid, selections);
     }
     if args.no_reads {
         return;

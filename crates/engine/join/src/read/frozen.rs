@@ -375,6 +375,36 @@ impl<'a> Reading<'a> {
         }
     }
 
+    /// Sets `found` for each of these values of the view's first keys that some segment may have. It reads no block.
+    pub(super) fn note_frozen_keys(&self, keys: &[&[Value]], found: &mut [bool]) {
+        let Some((Frozen { tier, .. }, first)) = self.frozen().zip(keys.first()) else {
+            return;
+        };
+        let known = &self.cell.program.key_columns[..first.len()];
+        let (columns, types) = (tier.layout.longest_prefix(known), &self.relation(0).types);
+        let (mut values, mut ordinals) = (Dictionary::default(), Vec::new());
+        let sources = columns
+            .iter()
+            .filter_map(|it| known.iter().position(|key| key == it));
+        let sources = Vec::from_iter(sources.zip(&columns));
+        for key in keys {
+            for &(at, column) in &sources {
+                // Any word will do for a value that no row could have.
+                let word = as_type(&key[at], types[*column]).map_or(0, |it| values.intern(&it));
+                ordinals.push(tier.layout.ordinal(word, values.boxes()));
+            }
+        }
+        let sought = Sought {
+            columns: &columns,
+            ordinals: &ordinals,
+            len: keys.len(),
+        };
+        match columns.is_empty() {
+            true => found.fill(true),
+            false => (tier.blocks_for(sought).iter()).for_each(|(_, key)| found[*key] = true),
+        }
+    }
+
     /// [`Self::lookup`] for frozen ids.
     pub(super) fn lookup_frozen(
         &self,

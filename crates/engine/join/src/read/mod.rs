@@ -98,8 +98,7 @@ impl<'a> Reading<'a> {
         let source = |column: &usize| program.key_columns.iter().position(|held| held == column);
         let sources = Option::<Vec<_>>::from_iter(program.factors[0].columns.iter().map(source));
         let is_given = |source: &usize| keys.iter().all(|key| *source < key.len());
-        let is_all_hot = self.stretches().nth(1).is_none();
-        let Some(sources) = sources.filter(|it| is_all_hot && it.iter().all(is_given)) else {
+        let Some(sources) = sources.filter(|it| it.iter().all(is_given)) else {
             return vec![true; keys.len()];
         };
         let (mut words, mut found) = (Vec::new(), vec![NO_ROW; keys.len()]);
@@ -112,7 +111,9 @@ impl<'a> Reading<'a> {
             }
             self.factor(0).table.find_all(&words, found);
         }
-        found.into_iter().map(|row| row != NO_ROW).collect()
+        let mut found = Vec::from_iter(found.into_iter().map(|row| row != NO_ROW));
+        self.note_frozen_keys(keys, &mut found);
+        found
     }
 
     /// The [`Entry::id`] of every hot entry is under this. See [`Self::stretches`] for the others.

@@ -9,7 +9,7 @@ use crate::gateway::compile::fixed_keys;
 use crate::gateway::links::{any_cell_can_fail, cell_of_failed_records};
 use crate::protocol::aggregate::{AggregatePage, AggregatePass, Bucketing};
 use crate::protocol::key_set::Fixed;
-use crate::protocol::{Answer, Refusal, Request, ScanPage};
+use crate::protocol::{Answer, PageLength, Refusal, Request, ScanPage};
 use crate::{Cells, ReadError, Responses, Unavailable};
 
 /// About the most parts in one pass.
@@ -94,7 +94,11 @@ impl<'a, C: Cells> Passes<'a, C> {
         let items = items.clamp(1, MAX_PAGE_ITEMS) as u32;
         let request = |below| Request {
             plan: Some(plan.clone()),
-            page: ScanPage { below, items },
+            page: ScanPage {
+                below,
+                items,
+                length: PageLength::Full,
+            },
             on_error: self.cells.on_error(),
             aggregate: Some(self.pass.clone()),
             ..Request::default()

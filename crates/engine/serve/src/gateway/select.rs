@@ -8,7 +8,7 @@ use crate::gateway::links::{Links, RoundError};
 use crate::gateway::tracker::{Progress, Tracker};
 use crate::protocol::search::{Found, Parts};
 use crate::protocol::values_bytes;
-use crate::{Cells, MAX_ROWS, Memory, ReadError, Unavailable, too_large};
+use crate::{Cells, MAX_ROWS, Memory, ReadError, too_large};
 
 /// A few records can join into millions of copies, and each copy takes memory for all its columns.
 const MAX_VALUES: usize = 100_000_000;
@@ -83,9 +83,6 @@ pub(crate) async fn settle(
         round.await.map_err(|error| match error {
             RoundError::Failed(error) => ReadError::Sql(error),
             RoundError::Unavailable(why) | RoundError::Interrupted(why) => why.into(),
-            RoundError::OutOfSync => {
-                Unavailable("a cell answered another request".to_owned()).into()
-            }
         })?;
         if tracker.step(cells.version(), &mut links)? == Progress::Settled {
             let groups = tracker.held.groups.into_values();

@@ -1,8 +1,8 @@
 //! One selection that has subscribers: its tracker, and the publishing of what that finds.
 //!
-//! Changing a tally's precision takes a scan of the view, which can last a second. So the selection
-//! starts a *successor* with the new precision, and goes on publishing until that has settled. Its
-//! subscribers then move to the successor, and notice nothing.
+//! Opening a tally takes a scan of the view, which can last seconds. So a top-N that needs one in another
+//! lane, or in place of streaming, starts a *successor*, and goes on publishing until that has settled.
+//! Its subscribers then move to the successor, and notice nothing.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -110,6 +110,17 @@ impl SharedSelection {
         self.tracker.wants_successor() && !is_shared(&self.successor)
     }
 
+    /// Whether it should stay in the shared lane, although it is too costly, while a successor opens apart.
+    /// It does not wait for a second one, since that may fail as the first did.
+    pub fn leaves_by_successor(&self) -> bool {
+        let may_wait = self.successor.is_none() || is_shared(&self.successor);
+        may_wait && self.tracker.is_costly_to_reopen() && !self.audience.is_empty()
+    }
+
+    pub fn has_successor(&self) -> bool {
+        is_shared(&self.successor)
+    }
+
     pub fn start_successor(&mut self, id: WatchId) -> Self {
         self.successor = Some(Arc::default());
         Self {
@@ -128,11 +139,6 @@ impl SharedSelection {
         (self.predecessor.iter()).for_each(|has_settled| has_settled.store(false, Relaxed));
     }
 
-    /// Whether it is a successor that has yet to settle.
-    pub fn is_unready_successor(&self) -> bool {
-        is_shared(&self.predecessor) && !self.tracker.has_settled
-    }
-
     /// Whether its subscribers should move to its successor now.
     pub fn is_succeeded(&self) -> bool {
         is_shared(&self.successor) && self.successor.iter().any(|it| it.load(Relaxed))
@@ -149,6 +155,7 @@ impl SharedSelection {
         self.linger(version);
         if !self.is_open && !self.is_unused(version) && version >= self.published_version {
             self.deferred.clear();
+            self.tracker.is_apart = self.cost.has_left;
             self.tracker.open(links);
             (self.is_open, self.has_news) = (true, true);
         }
@@ -165,7 +172,9 @@ impl SharedSelection {
         let is_evicted = self.memory.iter().any(|it| it.account().check().is_err());
         let is_paired = is_shared(&self.successor) || is_shared(&self.predecessor);
         let is_read = !self.audience.is_empty() && !self.audience.has_newcomers();
-        self.is_open && is_read && !(self.has_news || is_evicted || is_paired)
+        self.is_open
+            && is_read
+            && !(self.has_news || is_evicted || is_paired || self.tracker.is_changing())
     }
 
     /// Does what cannot be left for ever to one that rests.
@@ -204,10 +213,16 @@ impl SharedSelection {
         self.is_open && self.tracker.is_scanning() && !self.audience.is_empty()
     }
 
+    /// The same, or it has asked for a scan that may not end within the next round.
+    pub fn may_await_scan(&self) -> bool {
+        self.awaits_scan()
+            || (self.is_open && self.tracker.has_asked_for_scan && !self.audience.is_empty())
+    }
+
     pub fn receive(&mut self, cell: CellIndex, report: WatchReport) {
         self.has_news = true;
         let is_scanning = report.is_scanning.is_some() || self.tracker.is_scanning();
-        if self.tracker.has_settled && !is_scanning {
+        if self.tracker.has_settled && !is_scanning && !self.tracker.is_changing() {
             self.cost.charge(report.len());
         }
         match self.tracker.needs_no_completion() && !is_scanning {
@@ -251,6 +266,7 @@ impl SharedSelection {
         self.tracker.check_scope(links)?;
         self.receive_deferred();
         self.count_memory()?;
+        self.has_news |= self.tracker.is_changing();
         if self.has_news {
             let progress = self.tracker.step(version, links)?;
             self.count_memory()?;

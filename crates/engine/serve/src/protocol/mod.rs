@@ -15,8 +15,8 @@
 //! overtaken, or is a repeat, the two differ. The cell then changes nothing and refuses with
 //! [`Refusal::OutOfSync`]. A cell that has restarted has no digest, and refuses in the same way.
 //!
-//! After any round that is refused, fails or is cancelled, the gateway discards its links. Its next
-//! request has no `before`, which tells the cell to forget everything, and it opens every watch
+//! The gateway then discards its link to that cell, as it does all of them if a round is cancelled. Its
+//! next request there has no `before`, which tells the cell to forget everything, and opens every watch
 //! again. Should such a first request arrive late, it resets the cell, and the gateway's next
 //! request is refused. So the gateway uses a report only if it has also received every earlier
 //! report of that sequence, barring a collision of 64-bit digests.
@@ -117,6 +117,21 @@ pub(crate) struct ScanPage {
     pub below: Option<u32>,
     /// The scan stops once the reports have about this many items.
     pub items: u32,
+    pub length: PageLength,
+}
+
+/// How much work a scan may do for one request. Whatever else is in the answer waits for that.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) enum PageLength {
+    /// No reader waits for anything else.
+    #[default]
+    Full,
+    /// Some wait for the scan, and others do not.
+    Short,
+    /// None waits for the scan. It takes only what it can without waiting for a disk.
+    Spare,
+    /// The same, and this version's page has been had.
+    Nothing,
 }
 
 /// Digests of the requests answered so far, without this one and with it.
@@ -141,12 +156,15 @@ pub(crate) enum WatchCommand {
     Tighten(Arc<Rank>),
     /// Take this later threshold and this depth, and report on every group that now matters.
     Loosen(Arc<Rank>, usize),
+    /// Tally with this precision from now on. A finer one holds for all parts once the cell
+    /// [says so](WatchReport::is_refined), and until then its reports are as complete as they were.
+    Precision(u8),
     /// The gateway no longer holds this whole group's row.
     Release(Key),
 }
 
 impl WatchCommand {
-    /// Whether the watch must be shown every entry.
+    /// Whether the gateway can do nothing until the watch has been shown every entry.
     pub fn needs_scan(&self) -> bool {
         matches!(self, Self::Open { .. } | Self::Loosen(..))
     }
@@ -244,6 +262,8 @@ pub(crate) struct WatchReport {
     /// Whether a subscription's watch is waiting for a scan, if that has changed. Until the scan has
     /// ended, the reports may lack any group.
     pub is_scanning: Option<bool>,
+    /// Whether every part has now been judged by the finer [precision](WatchCommand::Precision).
+    pub is_refined: bool,
 }
 
 impl WatchReport {

@@ -25,7 +25,8 @@
 //! exactly.
 //!
 //! A cell's `T` is never above the gateway's once a tally has begun, and if `T` is lowered the cell
-//! looks at all its parts again. So the floor that a cell used is never above the one that the gateway assumes.
+//! looks at all its parts again. Nor is its precision ever coarser than the one that the gateway goes by. So the floor
+//! that a cell used is never above the one that the gateway assumes.
 //!
 //! # Crowds
 //!
@@ -168,7 +169,22 @@ impl Ceilings {
         threshold.max(0.0) / (f64::from(self.precision) * span as f64)
     }
 
-    /// The ceiling that has been announced, or zero.
+    /// Returns whether it is finer. Every part must then be shown again, and is announced as if it had no ceiling.
+    pub fn set_precision(&mut self, precision: u8) -> bool {
+        let is_finer = precision > self.precision;
+        self.precision = precision.max(COARSEST);
+        if is_finer {
+            self.by_id.values_mut().for_each(|it| *it = 0.0);
+        }
+        is_finer
+    }
+
+    /// Whether the gateway has a ceiling under this id.
+    pub fn has(&self, id: u32) -> bool {
+        self.by_id.contains_key(&id)
+    }
+
+    /// The ceiling that has been announced, or zero if there is none or it is of a coarser precision.
     pub fn of(&self, id: u32) -> f64 {
         self.by_id.get(&id).copied().unwrap_or(0.0)
     }
@@ -203,12 +219,9 @@ impl Ceilings {
 
     /// Announces a lower ceiling, if a part's score has fallen well below the one that it has.
     pub fn lower(&mut self, part: TalliedPart<'_>, out: &mut Announcements) {
-        if self.ceiling_for(part)
-            * part
-                .margin
-                .map_or(headroom(self.precision), Margin::headroom)
-            < self.of(part.id)
-        {
+        let headroom = (part.margin).map_or(headroom(self.precision), Margin::headroom);
+        let is_loose = |held: &f64| *held == 0.0 || self.ceiling_for(part) * headroom < *held;
+        if self.by_id.get(&part.id).is_some_and(is_loose) {
             self.announce(part, out);
         }
     }
@@ -299,10 +312,10 @@ pub(crate) struct Tally {
     mixer: Mixer,
     /// Groups that were suspects when they last rose, and have not been taken yet.
     suspects: Set<Key>,
-    /// The groups that a lower threshold could make suspects, and how many of them were last kept.
+    /// The groups that a coarser precision or a lower threshold could make suspects, and how many of them were last kept.
     near: Set<Key>,
     near_when_pruned: usize,
-    /// Whether they are wanted.
+    /// Whether the threshold may be lowered.
     can_fall: bool,
     /// The highest strict bar that `near` has been judged by.
     highest: f64,
@@ -331,7 +344,8 @@ impl Tally {
             return;
         }
         self.highest = self.highest.max(bar.strict);
-        let near = bar.usual * LOWEST_SHARE * (1.0 - SCORE_ERROR);
+        let lowest = if self.can_fall { LOWEST_SHARE } else { 1.0 };
+        let near = Bar::new(bar.strict * lowest * (1.0 - SCORE_ERROR), COARSEST).usual;
         if self.near.len() > 2 * self.near_when_pruned {
             let total = |key| self.sums.get(&self.mixer.hash_one(key)).map(|it| it.total);
             self.near.retain(|key| total(key.clone()) >= Some(near));
@@ -352,7 +366,7 @@ impl Tally {
             }
             let sum = self.sums.entry(hash).or_default();
             (sum.total, sum.ceilings) = ((sum.total + ceiling).next_up(), sum.ceilings + 1);
-            if sum.total >= near && self.can_fall {
+            if sum.total >= near {
                 self.near.get_or_insert_with(key, |key| key.into());
             }
             if sum.total >= bar.strict
@@ -388,7 +402,12 @@ impl Tally {
         self.highest == 0.0 || (self.can_fall && bar.strict >= self.highest * LOWEST_SHARE)
     }
 
-    /// Makes a suspect of each group that a [lower](Self::can_lower_to) bar may, until the next review.
+    /// The groups that would be suspects under the bar of a coarser precision.
+    pub fn near_reaching(&self, bar: Bar) -> Vec<Key> {
+        Vec::from_iter(self.near.iter().filter(|it| self.reaches(it, bar)).cloned())
+    }
+
+    /// Makes a suspect of each group that a coarser or [lower](Self::can_lower_to) bar may, until the next review.
     pub fn lower(&mut self) {
         self.suspects.extend(self.near.iter().cloned());
     }

@@ -329,7 +329,7 @@ fn a_fine_tally_tries_a_coarser_one_only_when_that_would_do() {
     };
     assert_eq!(raise_top_after(200, 1).round_trips, 1);
     raise_top_after(600, 100_000);
-    // The successor settles in the first of these, and takes over in the second.
+    // The change takes a step at each version.
     (0..2).for_each(|_| world.publish());
     // The finest tally would announce these parts again, but the coarsest does not.
     assert!(bytes_for_adding(&mut world, &mut reader, 200) < 1000);

@@ -180,11 +180,12 @@ fn a_top_n_misses_no_version_while_its_tally_is_replaced_by_a_finer_one() {
         rows_scanned: 1000,
         ..PageLimits::default()
     };
-    world.insert("a", (10..2000).map(|k| record(k, 0, 0, 1700)).collect());
+    // Fewer would only get margins.
+    world.insert("a", (10..10_000).map(|k| record(k, 0, 0, 1700)).collect());
     world.grid.seal(2);
     world.grid.lags = true;
     let (mut moves, mut last) = (0, world.grid.version());
-    for k in 0..40 {
+    for k in 0..120 {
         world.insert("a", vec![record(k % 10, 0, 1, 1)]);
         world.grid.seal(2);
         moves += world.change_lanes();

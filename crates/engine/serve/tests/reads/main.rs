@@ -14,6 +14,7 @@ mod mirrors;
 mod missed;
 mod model;
 mod overflows;
+mod progress;
 mod random;
 mod readers;
 #[path = "../support/mod.rs"]

@@ -361,7 +361,7 @@ fn advance(dice: &mut StdRng, world: &mut World) -> bool {
     let failure = world.grid.advance(&mut world.standing).err();
     let failure = failure.or(world.advance_apart().err());
     let has_advanced = failure.is_none();
-    assert!(failure.is_none_or(|failure| failure.0 == "the network failed"));
+    failure.inspect(|failure| assert_eq!(failure.0, "the network failed"));
     world.grid.network().failing_trip = None;
     world.grid.network().silent_cell = None;
     has_advanced

@@ -42,6 +42,12 @@ impl World {
 
     /// The same, but records can be removed from these streams.
     pub fn with_signed(query: &str, signed: &[&str]) -> Self {
+        let filter = tracing_subscriber::EnvFilter::from_default_env();
+        // Another test may have been first.
+        _ = tracing_subscriber::fmt()
+            .with_env_filter(filter)
+            .with_test_writer()
+            .try_init();
         let mut catalog = Catalog::default();
         catalog
             .apply_all(&format!("{STREAMS} CREATE MATERIALIZED VIEW v AS {query}"))

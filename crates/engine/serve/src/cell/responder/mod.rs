@@ -261,6 +261,12 @@ impl Responder {
                         loosened.push(id);
                     }
                 }
+                WatchCommand::Precision(precision) => {
+                    let watch = find_watch(&mut self.watches, id).or(new.get_mut(&id));
+                    if watch.is_some_and(|it| it.set_precision(precision)) {
+                        loosened.push(id);
+                    }
+                }
                 WatchCommand::Release(key) => drop(self.followed.remove_whole(id, &key, seed)),
                 WatchCommand::Tighten(threshold) => {
                     if let Some(watch) = find_watch(&mut self.watches, id) {

@@ -22,7 +22,7 @@ use crate::cell::local::Local;
 use crate::cell::share::{NO_ID, Share};
 use crate::cell::watch::Watch;
 use crate::protocol::key_hash::hash_key;
-use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
+use crate::protocol::{Answer, PageLength, Refusal, ScanPage, WatchId, WatchReport};
 use crate::ranking::{ChangeFilter, Offers};
 use crate::{Key, Set};
 
@@ -36,6 +36,9 @@ const ROWS_PER_FROZEN_ROW: usize = 8;
 const INDEX_SHARE: usize = 4;
 /// An index may lead to one frozen row in this many, since a scan could have to read them all.
 const FROZEN_INDEX_SHARE: u32 = 16;
+/// A short page and a spare one are these parts of a full one.
+const SHORT_PAGE_DIVISOR: usize = 4;
+const SPARE_PAGE_DIVISOR: usize = 8;
 /// One scan serves watches that together keep about this many rows for their reports.
 const MAX_SCANNED_DEPTH: usize = 256 << 10;
 
@@ -47,7 +50,7 @@ pub(super) struct Task {
     pub since: u64,
     /// The watches that this request opens, and that are in no directory yet.
     pub new: BTreeMap<WatchId, Watch>,
-    /// Those that it loosens. They join the new ones once they have been shown the changes.
+    /// Those that it loosens or refines. They join the new ones once they have been shown the changes.
     pub loosened: Vec<WatchId>,
     /// Whether it closes any.
     pub has_closed: bool,
@@ -272,9 +275,15 @@ impl Responder {
             self.admit_to_scan(local);
             self.scan_below = task.page.below.unwrap_or(u32::MAX);
         }
-        let is_spent = work >= self.limits.rows_scanned || reported >= task.page.items as usize;
+        let most_work = match task.page.length {
+            PageLength::Full => self.limits.rows_scanned.max(1),
+            PageLength::Short => self.limits.rows_scanned.div_ceil(SHORT_PAGE_DIVISOR),
+            PageLength::Spare => self.limits.rows_scanned.div_ceil(SPARE_PAGE_DIVISOR),
+            PageLength::Nothing => 0,
+        };
+        let is_spent = work >= most_work || (work > 0 && reported >= task.page.items as usize);
         // With COUNT(DISTINCT), each page would gather the same large groups again.
-        if self.scan_below > 0 && work > 0 && is_spent && !local.has_distinct() {
+        if self.scan_below > 0 && is_spent && !local.has_distinct() {
             task.answer.rest = Some(self.scan_below);
             return Stage::NextReport;
         }

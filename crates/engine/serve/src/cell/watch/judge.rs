@@ -74,7 +74,7 @@ impl Watch {
         part: &Group,
         out: &mut Announcements,
     ) {
-        if self.ceilings.as_ref().is_some_and(|all| all.of(id) > 0.0) {
+        if self.ceilings.as_ref().is_some_and(|all| all.has(id)) {
             let rank = self.search.rank_part(local.view, key, part);
             self.lower_to_rank(id, key, &rank, out);
         }

@@ -63,8 +63,12 @@ pub(crate) struct Watch {
     bases: Option<Box<Bases>>,
     /// The most cells that a group may span.
     cells: usize,
-    /// Whether it belongs to a subscription, and has yet to be shown some entries by a scan.
+    /// Whether the invariant holds, as it does once it has been shown every entry.
+    is_complete: bool,
+    /// Whether the gateway is to know that it does not.
     is_scanning: bool,
+    /// Whether some entries have yet to be judged by a finer precision.
+    is_refining: bool,
     /// Its shares of large groups, as they were at the last request's version.
     kept: Map<Key, Share>,
     pub kept_bytes: usize,
@@ -136,12 +140,18 @@ impl Watch {
     }
 
     /// Notes that it has begun to wait for a scan, or that the scan has ended. The gateway hears of
-    /// neither if both happen within one request.
+    /// neither if both happen within one request, or if the scan only refines a tally.
     pub fn note_scanning(&mut self, is_scanning: bool, dirty: &mut Vec<WatchId>) {
-        if std::mem::replace(&mut self.is_scanning, is_scanning) != is_scanning {
-            self.report.is_scanning = self.report.is_scanning.xor(Some(is_scanning));
-            dirty.extend((!self.is_dirty).then_some(self.id));
-            self.is_dirty = true;
+        self.is_complete |= !is_scanning;
+        let is_refined = !is_scanning && std::mem::take(&mut self.is_refining);
+        let is_news = self.is_scanning == self.is_complete;
+        if is_news {
+            self.is_scanning = !self.is_complete;
+            self.report.is_scanning = self.report.is_scanning.xor(Some(self.is_scanning));
+        }
+        self.report.is_refined |= is_refined;
+        if (is_news || is_refined) && !std::mem::replace(&mut self.is_dirty, true) {
+            dirty.push(self.id);
         }
     }
 
@@ -163,8 +173,25 @@ impl Watch {
 
     /// It must then be shown every entry again.
     pub fn loosen(&mut self, threshold: Rank, depth: usize) {
-        (self.threshold, self.depth) = (None, depth.max(1));
+        (self.threshold, self.depth, self.is_complete) = (None, depth.max(1), false);
         self.tighten(threshold);
+        self.forget_verdicts();
+    }
+
+    /// Returns whether it must be shown every entry again, because this precision is finer.
+    pub fn set_precision(&mut self, precision: u8) -> bool {
+        let is_finer = (self.ceilings.as_mut()).is_some_and(|it| it.set_precision(precision));
+        if let Some(threshold) = self.threshold.clone() {
+            self.tighten(threshold);
+        }
+        if is_finer {
+            self.is_refining = true;
+            self.forget_verdicts();
+        }
+        is_finer
+    }
+
+    fn forget_verdicts(&mut self) {
         self.ceilings
             .iter_mut()
             .for_each(Ceilings::forget_skip_bounds);
@@ -492,7 +519,8 @@ impl Watch {
         }
         (self.report.len() > 0
             || self.report.threshold.is_some()
-            || self.report.is_scanning.is_some())
-        .then(|| std::mem::take(&mut self.report))
+            || self.report.is_scanning.is_some()
+            || self.report.is_refined)
+            .then(|| std::mem::take(&mut self.report))
     }
 }

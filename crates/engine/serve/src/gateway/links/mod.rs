@@ -14,7 +14,7 @@ use skewproof_query::{Alias, Expr, OnError, Scope, SqlError, Value, View};
 use self::rounds::Ahead;
 pub(crate) use self::rounds::{Receiver, RoundError};
 use crate::protocol::key_hash::hash_key;
-use crate::protocol::{Following, WatchCommand, WatchId};
+use crate::protocol::{Following, PageLength, WatchCommand, WatchId};
 use crate::ranking::tally::Margin;
 use crate::{Cells, Map, Set};
 
@@ -42,6 +42,8 @@ struct Link {
     /// Why a response of the cell went missing, if one did. What the cell remembers is then unknown,
     /// so it is asked nothing more, and counts as replaced at the next version.
     broken: Option<String>,
+    /// Whether that was only because the cell had lost its watches, so that it can be asked afresh at once.
+    is_out_of_step: bool,
 }
 
 impl Link {
@@ -50,7 +52,8 @@ impl Link {
     }
 
     fn may_scan(&self) -> bool {
-        self.rest.is_some() || self.commands.iter().any(|(_, it)| it.needs_scan())
+        let scans = |it: &WatchCommand| it.needs_scan() || matches!(it, WatchCommand::Precision(_));
+        self.rest.is_some() || self.commands.iter().any(|(_, it)| scans(it))
     }
 
     fn to(peer: u64) -> Self {
@@ -123,8 +126,8 @@ pub(crate) struct Links {
     /// The cell that has the view's failed records, if they would fail it. It must always be asked.
     failed_records: Option<CellIndex>,
     pub on_error: OnError,
-    /// Whether no reader waits for the scans, which then take smaller pages.
-    pub is_unhurried: bool,
+    /// How much the next requests may ask of scans.
+    pub page_length: PageLength,
     /// See [`Cells::max_listed_values`].
     pub max_listed_values: usize,
     /// By the latest answer of each cell that has any.
@@ -147,7 +150,7 @@ impl Links {
             asks_all: any_cell_can_fail(view, on_error),
             failed_records: cell_of_failed_records(view, cells.plan(), on_error),
             on_error,
-            is_unhurried: false,
+            page_length: PageLength::Full,
             max_listed_values: cells.max_listed_values(),
             scoped_failures: Map::default(),
         }
@@ -208,6 +211,11 @@ impl Links {
             && cells.version() >= self.asked_through
             && self.links.iter().any(|link| link.broken.is_some())
             && links.all(|(cell, link)| link.broken.is_some() || link.peer == cells.identity(cell))
+    }
+
+    /// Whether every broken link is to a cell that could answer for this version, if it were asked afresh.
+    pub fn are_only_out_of_step(&self) -> bool {
+        (self.links.iter()).all(|link| link.broken.is_none() || link.is_out_of_step)
     }
 
     /// Keeps the links to the cells that carry on, and starts afresh with the rest. `None` if most

@@ -12,7 +12,7 @@ use skewproof_query::SqlError;
 use super::Links;
 use crate::protocol::search::Parts;
 use crate::protocol::{
-    DigestChain, Refusal, Request, ScanPage, WatchCommand, WatchId, WatchReport,
+    DigestChain, PageLength, Refusal, Request, ScanPage, WatchCommand, WatchId, WatchReport,
 };
 use crate::{Cells, Responses, Set, Unavailable};
 
@@ -22,7 +22,7 @@ const ONE_OFF_ITEMS: usize = 32 << 10;
 /// The same for the scans of subscriptions, whose other selections wait while it reads them.
 const STANDING_ITEMS: usize = 256 << 10;
 /// The same for scans that no reader waits for. Reading so many takes about 10 ms.
-const UNHURRIED_ITEMS: usize = 64 << 10;
+const SPARE_ITEMS: usize = 64 << 10;
 /// The most items that a scan adds to one cell's answer.
 const MAX_ITEMS: usize = 8 << 10;
 const MAX_STANDING_ITEMS: usize = 16 << 10;
@@ -30,9 +30,7 @@ const MAX_STANDING_ITEMS: usize = 16 << 10;
 /// Why a round did not bring every report.
 #[derive(Debug)]
 pub(crate) enum RoundError {
-    /// Some cell has forgotten its watches.
-    OutOfSync,
-    /// Some cells' responses are missing. The others have been heard to the end of the round, so the
+    /// Some cells' responses are missing, or they have lost their watches or this version. The others have been heard to the end of the round, so the
     /// links can [pass to](Links::pass_to) a later version.
     Interrupted(Unavailable),
     Unavailable(Unavailable),
@@ -129,11 +127,10 @@ impl Links {
         for (cell, watch, report) in self.collect_reports(trip).await? {
             receive(cell, watch, report).map_err(RoundError::Failed)?;
         }
-        let outcome = self.check_unbroken();
-        if outcome.is_err() {
+        if self.check_unbroken().is_err() {
             self.hear_ahead(&mut receive).await?;
         }
-        outcome
+        self.check_unbroken()
     }
 
     async fn hear_ahead(&mut self, mut receive: impl Receiver) -> Result<(), RoundError> {
@@ -148,7 +145,9 @@ impl Links {
     }
 
     fn check_unbroken(&self) -> Result<(), RoundError> {
-        match self.links.iter().find_map(|link| link.broken.clone()) {
+        let broken = self.links.iter().filter(|link| link.broken.is_some());
+        let gravest = broken.min_by_key(|link| link.is_out_of_step);
+        match gravest.and_then(|link| link.broken.clone()) {
             Some(why) => Err(RoundError::Interrupted(Unavailable(why))),
             None => Ok(()),
         }
@@ -161,9 +160,9 @@ impl Links {
             .filter(|&cell| self.links[cell].is_urgent && self.links[cell].broken.is_none())
             .collect();
         let scanning = asked.iter().filter(|&&cell| self.links[cell].may_scan());
-        let standing_items = match self.is_unhurried {
-            true => UNHURRIED_ITEMS,
-            false => STANDING_ITEMS,
+        let standing_items = match self.page_length {
+            PageLength::Full | PageLength::Short => STANDING_ITEMS,
+            PageLength::Spare | PageLength::Nothing => SPARE_ITEMS,
         };
         let items = match self.is_standing {
             true => MAX_STANDING_ITEMS.min(standing_items / scanning.count().max(1)),
@@ -192,10 +191,6 @@ impl Links {
         for (cell, response) in asked.into_iter().zip(responses) {
             match response.open() {
                 _ if self.links[cell].broken.is_some() => {}
-                Err(Refusal::Missing(why)) if self.is_standing => {
-                    self.links[cell].broken = Some(why);
-                }
-                Err(Refusal::Missing(why)) => return Err(unavailable(&why)),
                 Ok(answer) => {
                     match answer.scoped_failures.is_empty() {
                         true => self.scoped_failures.remove(&cell),
@@ -216,9 +211,13 @@ impl Links {
                     reports.extend(news.into_iter().map(|(id, report)| (cell, id, report)));
                 }
                 Err(Refusal::ViewFailed(error)) => errors.push(error),
-                Err(Refusal::OutOfSync) => return Err(RoundError::OutOfSync),
+                Err(Refusal::Missing(why)) => self.lose(cell, why)?,
                 Err(Refusal::VersionGone) => {
-                    return Err(unavailable("a cell no longer has this version"));
+                    self.lose(cell, "a cell no longer has this version".to_owned())?;
+                }
+                Err(Refusal::OutOfSync) => {
+                    self.lose(cell, "a cell has lost its watches".to_owned())?;
+                    self.links[cell].is_out_of_step = true;
                 }
                 Err(Refusal::Unsuitable) => {
                     return Err(unavailable("a cell holds a different view"));
@@ -235,6 +234,15 @@ impl Links {
         }
     }
 
+    /// Gives up one cell. Only a subscription can do without it until the end of the round.
+    fn lose(&mut self, cell: CellIndex, why: String) -> Result<(), RoundError> {
+        if !self.is_standing {
+            return Err(RoundError::Unavailable(Unavailable(why)));
+        }
+        self.links[cell].broken = Some(why);
+        Ok(())
+    }
+
     fn request(&mut self, cell: CellIndex, version: u64, items: u32) -> Request {
         let link = &mut self.links[cell];
         let commands = match self.is_standing {
@@ -246,6 +254,7 @@ impl Links {
         let page = ScanPage {
             below: link.rest.filter(|_| !self.is_standing),
             items,
+            length: self.page_length,
         };
         let chain = self.is_standing.then(|| {
             let history = (

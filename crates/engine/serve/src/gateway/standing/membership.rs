@@ -68,13 +68,18 @@ impl Standing {
     /// Takes out the selections that do not belong in a lane of this kind. Those that are left in
     /// stay exact, so calling this is optional.
     pub fn take_leavers(&mut self, lane: Lane) -> Vec<Leaver> {
-        for id in self.ids_of(|it| it.lane() != lane) {
+        let stays = |it: &SharedSelection| lane == Lane::Shared && it.leaves_by_successor();
+        for old in self.ids_of(|it| it.lane() != lane && stays(it) && !it.has_successor()) {
+            self.start_successor(old, true);
+        }
+        let is_misplaced = |it: &SharedSelection| it.lane() != lane && !stays(it);
+        for id in self.ids_of(is_misplaced) {
             self.selections[&id].unsettle();
             if lane == Lane::Shared && self.selections[&id].cost.was_excessive() {
                 self.evict_riders(id);
             }
         }
-        let leaving = |shared: &SharedSelection| shared.lane() != lane || shared.is_succeeded();
+        let leaving = |shared: &SharedSelection| is_misplaced(shared) || shared.is_succeeded();
         let mut links = self.links.take();
         self.hand_over(links.as_mut());
         let leavers = (self.ids_of(leaving).into_iter())
@@ -91,10 +96,15 @@ impl Standing {
     /// Each successor takes the new subscribers of its selection from now on.
     pub(super) fn start_successors(&mut self) {
         for old in self.ids_of(SharedSelection::needs_successor) {
-            let id = self.unused_id();
-            if let Some(new) = (self.selections.get_mut(&old)).map(|it| it.start_successor(id)) {
-                self.insert(new.into());
-            }
+            self.start_successor(old, false);
+        }
+    }
+
+    fn start_successor(&mut self, old: WatchId, must_leave: bool) {
+        let id = self.unused_id();
+        if let Some(mut new) = (self.selections.get_mut(&old)).map(|it| it.start_successor(id)) {
+            new.cost.has_left |= must_leave;
+            self.insert(new.into());
         }
     }
 

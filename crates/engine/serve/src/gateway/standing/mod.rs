@@ -11,7 +11,9 @@
 //!
 //! Nor does a scan hold a version back. It gets one page in each round, and its selection is published
 //! again once it has ended. After the others have been published, scans get rounds of their own: for
-//! as long as there is no later version, and for a share of the time even if there is.
+//! as long as there is no later version, and for a share of the time even if there is. Pages are short while
+//! other readers wait for the same round. The rounds that complete such a selection's groups are shared out
+//! likewise, so no selection needs its version for long, and cells can let old ones go.
 //!
 //! An advance looks only at the *active* selections. The others *rest*: no cell has reported on them,
 //! so their readers learn of the version from the lane's [clock](super::quiet).
@@ -32,13 +34,19 @@ use crate::gateway::links::{Links, Receiver, RoundError};
 use crate::gateway::quiet::Clock;
 use crate::gateway::shared_selection::SharedSelection;
 use crate::gateway::tracker::Progress;
-use crate::protocol::WatchId;
+use crate::protocol::{PageLength, WatchId};
 use crate::ranking::rank::Place;
 use crate::{Cells, Class, Map, Unavailable};
 
 /// Limits on the time for which the scans that readers wait for may put off the next version.
 const MIN_SCAN_TIME: Duration = Duration::from_millis(50);
-const MAX_SCAN_TIME: Duration = Duration::from_millis(500);
+const MAX_SCAN_TIME: Duration = Duration::from_millis(250);
+/// A selection that has yet to settle gets at least so many rounds at a version, which is as many as one that is
+/// up to date can need: for the news, for a crowd's formulas, and for its leaders.
+const LEAST_ROUNDS: u32 = 4;
+
+/// One advance opens its searches again at most so many times, in cells that it finds to have lost them.
+const MAX_RETRIES: u32 = 8;
 
 /// After this many rounds in a row that ask no cell anything, the searches are opened again.
 const MAX_IDLE_ROUNDS: u32 = 1000;
@@ -187,8 +195,8 @@ impl Standing {
     /// already. A subscription may skip the version only if it has just been adopted, if it is
     /// new and must wait its turn, or if this call [holds a later
     /// one](Cells::hold_later). If the call fails because some responses are
-    /// [missing](crate::Response::missing), the next one opens the searches again only in those
-    /// cells. If it fails otherwise or is cancelled, the next one opens every search again.
+    /// [missing](crate::Response::missing), or some cells have lost this version, the next one opens the
+    /// searches again only in those cells. If it fails otherwise or is cancelled, the next one opens every search again.
     pub async fn advance(&mut self, cells: &impl Cells) -> Result<(), Unavailable> {
         if cells.version() < self.tried {
             return Err(Unavailable(
@@ -199,21 +207,24 @@ impl Standing {
         // Every search must be opened again if `on_error` has been altered.
         let links = (self.links.take()).filter(|links| links.on_error == cells.on_error());
         let mut kept = links.and_then(|links| self.carry_over(links, cells));
+        let mut retries = 0;
         loop {
-            let is_resync = kept.is_none();
             let mut links = kept.take().unwrap_or_else(|| self.new_links(cells));
             match self.run(cells, &mut links).await {
                 Ok(()) => self.links = Some(links),
                 Err(RoundError::Failed(error)) => self.close(error),
                 Err(RoundError::Unavailable(unavailable)) => return Err(unavailable),
                 Err(RoundError::Interrupted(unavailable)) => {
+                    let can_retry = links.are_only_out_of_step() && retries < MAX_RETRIES;
+                    tracing::debug!(version = cells.version(), can_retry, "{unavailable}");
                     self.suspend(links);
-                    return Err(unavailable);
+                    if !can_retry {
+                        return Err(unavailable);
+                    }
+                    kept = (self.links.take()).and_then(|links| self.carry_over(links, cells));
+                    retries += 1;
+                    continue;
                 }
-                Err(RoundError::OutOfSync) if is_resync => {
-                    return Err(Unavailable("a cell keeps losing its watches".to_owned()));
-                }
-                Err(RoundError::OutOfSync) => continue,
             }
             self.version = Some(cells.version());
             self.start_successors();
@@ -241,13 +252,9 @@ impl Standing {
 
     /// Keeps what the cells that answered have said. Their reports are changes, which add up over
     /// versions, so the trackers go on at a later one as if the other cells had been replaced.
-    fn suspend(&mut self, mut links: Links) {
+    fn suspend(&mut self, links: Links) {
         for shared in self.selections.values_mut().filter(|shared| shared.is_open) {
             shared.receive_deferred();
-            // A search that is still looking for its first threshold starts again.
-            if !shared.tracker.has_settled {
-                shared.close(&mut links);
-            }
         }
         self.links = Some(links);
     }
@@ -278,13 +285,14 @@ impl Standing {
 
     async fn run(&mut self, cells: &impl Cells, links: &mut Links) -> Result<(), RoundError> {
         let (version, started) = (cells.version(), cells.clock());
-        let (mut scan_deadline, mut idle_rounds) = (None, 0);
+        let (mut scan_deadline, mut idle_rounds, mut rounds) = (None, 0, 1);
         let may_overlap =
             self.class != Class::Paced && self.ids_of(SharedSelection::is_behind).is_empty();
         self.hand_over(Some(links));
         self.review_families();
         self.sweep();
         self.open_and_close(links);
+        links.page_length = self.page_length(PageLength::Spare);
         links.start_version();
         links.round(cells, self.receiver()).await?;
         if links.has_scoped_failures() {
@@ -302,7 +310,10 @@ impl Standing {
         }
         self.clock.tick(version);
         loop {
-            if waiting.is_empty() || links.ahead().is_some() {
+            let is_overdue = rounds >= LEAST_ROUNDS
+                && (waiting.iter()).all(|id| self.selections[id].tracker.is_slow_to_open())
+                && cells.clock().saturating_sub(started) >= MAX_SCAN_TIME;
+            if waiting.is_empty() || is_overdue || links.ahead().is_some() {
                 self.step(&mut put_off, version, links);
                 if unsettled.is_empty() || links.ahead().is_some() {
                     return Ok(());
@@ -314,7 +325,14 @@ impl Standing {
                     return Ok(());
                 }
             }
-            links.continue_scans();
+            // A scan that no reader waits for gets only the rounds that nothing else needs.
+            links.page_length = self.page_length(match waiting.is_empty() {
+                true => PageLength::Spare,
+                false => PageLength::Nothing,
+            });
+            if links.page_length != PageLength::Nothing {
+                links.continue_scans();
+            }
             // A search that awaits a scan which no cell is making would go round for ever, and never yield.
             idle_rounds = if links.has_requests() {
                 0
@@ -322,7 +340,8 @@ impl Standing {
                 idle_rounds + 1
             };
             if idle_rounds > MAX_IDLE_ROUNDS {
-                return Err(RoundError::OutOfSync);
+                let why = "a search awaits a scan that no cell is making";
+                return Err(RoundError::Unavailable(Unavailable(why.to_owned())));
             }
             let is_steady = |id: &WatchId| self.selections[id].tracker.has_settled;
             // Asking ahead would leave the scans no rounds of their own.
@@ -334,7 +353,18 @@ impl Standing {
                 Some(later) => links.last_round(cells, later, self.receiver()).await?,
                 None => links.round(cells, self.receiver()).await?,
             }
-            waiting = self.step(&mut unsettled, version, links);
+            (waiting, rounds) = (self.step(&mut unsettled, version, links), rounds + 1);
+        }
+    }
+
+    /// How long the next round's pages of scans may be, given how long if no reader waits for them.
+    fn page_length(&self, unawaited: PageLength) -> PageLength {
+        let read = || (self.selections.values()).filter(|it| !it.audience.is_empty());
+        let active = self.active.iter().map(|id| &self.selections[id]);
+        match active.into_iter().any(|it| it.may_await_scan()) {
+            _ if read().all(|it| it.may_await_scan()) => PageLength::Full,
+            true => PageLength::Short,
+            false => unawaited,
         }
     }
 
@@ -410,9 +440,5 @@ impl Standing {
         for id in unused {
             self.remove(id, Some(links));
         }
-        links.is_unhurried = !self
-            .ids_of(SharedSelection::is_unready_successor)
-            .is_empty()
-            && self.ids_of(SharedSelection::awaits_scan).is_empty();
     }
 }

@@ -4,6 +4,8 @@
 
 use std::sync::Arc;
 
+use skewproof_query::SqlError;
+
 use super::Tracker;
 use crate::Key;
 use crate::gateway::held::{GroupLocation, HeldGroup};
@@ -42,8 +44,8 @@ impl Tracker {
     }
 
     pub(super) fn bar_at(&self, threshold: Option<&Rank>) -> Bar {
-        match (self.search.parts, self.search.ranking()) {
-            (Parts::Tallied { precision }, Some(ranking)) => {
+        match (self.precision(), self.search.ranking()) {
+            (Some(precision), Some(ranking)) => {
                 Bar::new(rank::least_score(&ranking, threshold), precision)
             }
             _ => Bar::UNREACHABLE,
@@ -72,12 +74,13 @@ impl Tracker {
     /// way to report parts. A top-N does not count them until it has completed some once, because
     /// that often tightens the threshold enough to clear the rest.
     pub(super) fn cheaper_parts(&mut self, version: u64, links: &Links) -> Option<Parts> {
-        let bar = self.bar();
         let (held, threshold) = (&self.held, self.threshold.as_ref());
         self.nominees
             .retain(|key, rank| is_within(rank, threshold) && !held.contains(key));
-        let is_known = |key: &Key| held.contains(key) || self.mirror.contains(key);
-        let pending = self.nominees.len() + self.tally.review(bar, is_known);
+        let pending = self.nominees.len() + self.review_suspects();
+        if self.change.is_some() {
+            return (pending > self.most_followed(links)).then_some(Parts::Streamed);
+        }
         let room = self.mirror_room(links);
         if self
             .retry_at
@@ -116,6 +119,33 @@ impl Tracker {
         };
         self.retry_at = Some(version.saturating_add(self.retry_versions));
         Some(parts)
+    }
+
+    /// Drops the suspects that need no completing, and counts the rest.
+    pub(super) fn review_suspects(&mut self) -> usize {
+        let is_known = |key: &Key| self.held.contains(key) || self.mirror.contains(key);
+        self.tally.review(self.bar(), is_known)
+    }
+
+    /// Keeps the threshold of a top-N's tally up with the leaders while cells scan for it. Under a threshold that
+    /// they have left behind, the scan would announce ever more parts, and make suspects of ever more groups.
+    ///
+    /// Followed groups are complete whatever the scan has reached, so their rows give a true threshold.
+    pub(super) fn tighten_during_scan(&mut self, links: &mut Links) -> Result<(), SqlError> {
+        if self.precision().is_none() || !self.search.is_limited || self.is_seeding {
+            return Ok(());
+        }
+        self.held.finish(&self.selection.view, &self.search)?;
+        self.tighten();
+        self.tell_threshold(links);
+        if self.scan_steps.is_power_of_two() && !self.has_settled {
+            self.review_suspects();
+            let room = (self.depth.saturating_mul(4)).saturating_add(SPARE_SUSPECTS / 2);
+            for key in (self.tally).take(self.depth.min(room.saturating_sub(self.followed))) {
+                self.follow(key, links);
+            }
+        }
+        Ok(())
     }
 
     /// The cheapest way to report parts that may work by now, if any. A try that fails costs
@@ -180,15 +210,29 @@ impl Tracker {
         let has_mirrored = self.start_mirroring(rest, links);
         let before = self.followed;
         for key in nominees.into_iter().map(|(key, _)| key).chain(suspects) {
-            if !self.held.contains(&key) {
-                self.end_margin(&key, links);
-                links.follow(self.cells_of(&key, links), self.id, &key, None);
-                self.held.touch(key);
-                self.followed += 1;
-            }
+            self.follow(key, links);
         }
         self.completions += 1;
         self.followed > before || has_mirrored
+    }
+
+    fn follow(&mut self, key: Key, links: &mut Links) {
+        if !self.held.contains(&key) {
+            self.end_margin(&key, links);
+            links.follow(self.cells_of(&key, links), self.id, &key, None);
+            self.held.touch(key);
+            self.followed += 1;
+        }
+    }
+
+    pub(super) fn tell_threshold(&mut self, links: &mut Links) {
+        let mut contenders = std::mem::take(&mut self.contenders);
+        if let Some(threshold) = &self.threshold {
+            contenders.sort_unstable();
+            contenders.dedup();
+            let command = WatchCommand::Tighten(Arc::new(threshold.clone()));
+            links.send(&contenders, self.id, &command);
+        }
     }
 
     /// A top-N with a threshold evicts at every step. Any other search may hold very many rows, so
@@ -204,14 +248,8 @@ impl Tracker {
     /// report them again if they came to.
     pub(super) fn evict(&mut self, links: &mut Links) {
         let (bar, cutoff) = (self.bar(), (self.mirror.len() > 0).then(|| self.cutoff()));
+        self.tell_threshold(links);
         let threshold = self.threshold.as_ref();
-        let mut contenders = std::mem::take(&mut self.contenders);
-        if let Some(threshold) = threshold {
-            contenders.sort_unstable();
-            contenders.dedup();
-            let command = WatchCommand::Tighten(Arc::new(threshold.clone()));
-            links.send(&contenders, self.id, &command);
-        }
         let (view, search) = (&*self.selection.view, &*self.search);
         let row_threshold = threshold.filter(|_| search.is_limited);
         self.held.retain(|key, HeldGroup { location, row, .. }| {

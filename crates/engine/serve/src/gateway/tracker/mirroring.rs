@@ -4,6 +4,7 @@
 //! the groups that may be within the threshold. Their rows then come from their parts, as any other's do.
 
 use std::cmp::{Ordering, Reverse};
+use std::ops::Range;
 
 use skewproof_query::{Argument, Expr, Function, Value};
 
@@ -17,13 +18,15 @@ use crate::ranking::rank::{self, Direction, Place, Rank, is_within};
 use crate::ranking::tally::bound_of_parts;
 
 /// So many groups may always be mirrored. Beyond that, a finer tally costs less than mirroring more
-/// than one group for every [`ENTRIES_PER_MIRRORED`] entries of a cell.
+/// than [`MIRRORED_PER_ENTRY`] groups for every entry of a cell.
 const SPARE_MIRRORED: usize = 8192;
-const ENTRIES_PER_MIRRORED: usize = 2;
+const MIRRORED_PER_ENTRY: usize = 2;
 
-/// A mirror is busy if it gets more formulas in a step than this, and than one for each [`GROUPS_PER_FORMULA`].
+/// A mirror is busy if it gets more formulas in a step than this, than one for each [`GROUPS_PER_FORMULA`], and than
+/// one for each [`ENTRIES_PER_FORMULA`] of the view. What a finer tally costs at each version grows with the view.
 const SPARE_FORMULAS: usize = 1024;
 const GROUPS_PER_FORMULA: usize = 16;
+const ENTRIES_PER_FORMULA: usize = 1024;
 /// It gives way to a finer tally once it has been busy in this many steps more than it has been quiet.
 const BUSY_STEPS: u32 = 16;
 
@@ -177,17 +180,29 @@ impl Tracker {
 
     /// Gives some groups that have fallen far behind back to the tally.
     pub(super) fn review_mirror(&mut self, links: &mut Links) {
-        let (Parts::Tallied { precision }, 1..) = (self.search.parts, self.mirror.len()) else {
+        if self.mirror.len() > 0 && self.change.is_none() {
+            let first = self.reviewed % self.mirror.len();
+            self.reviewed = self.mirror.len().min(first + REVIEWED);
+            self.unmirror_those_behind(first..self.reviewed, KEPT_SHARE, links);
+        }
+    }
+
+    /// The same for those at some positions whose ceilings would come to less than a `share` of a suspect's.
+    pub(super) fn unmirror_those_behind(
+        &mut self,
+        positions: Range<usize>,
+        share: f64,
+        links: &mut Links,
+    ) {
+        let Some(precision) = self.precision() else {
             return;
         };
         let (cutoff, bar, cells) = (self.cutoff(), self.bar(), links.plan().cells());
-        let first = self.reviewed % self.mirror.len();
-        self.reviewed = self.mirror.len().min(first + REVIEWED);
         let is_behind = |group: &Mirrored<'_>| {
             let scores = group.parts().map(|it| it / cutoff.unit);
-            bound_of_parts(scores, bar.strict, precision, cells) < bar.usual * KEPT_SHARE
+            bound_of_parts(scores, bar.strict, precision, cells) < bar.usual * share
         };
-        let groups = (first..self.reviewed).map(|at| self.mirror.at(at));
+        let groups = positions.map(|at| self.mirror.at(at));
         for key in Vec::from_iter(groups.filter(is_behind).map(|it| it.key.clone())) {
             links.mirror(self.cells_of(&key, links), self.id, &key, false);
             self.stop_mirroring(key);
@@ -228,14 +243,15 @@ impl Tracker {
     /// How many groups may be mirrored before a finer tally would be cheaper.
     pub(super) fn mirror_room(&self, links: &Links) -> usize {
         match self.can_mirror(links) && self.busy_steps < BUSY_STEPS {
-            true => SPARE_MIRRORED.max(links.mean_entries() / ENTRIES_PER_MIRRORED),
+            true => SPARE_MIRRORED.max(links.mean_entries() * MIRRORED_PER_ENTRY),
             false => 0,
         }
     }
 
     /// Notes how many formulas have come since the last step.
-    pub(super) fn note_formulas(&mut self) {
-        let usual = SPARE_FORMULAS.max(self.mirror.len() / GROUPS_PER_FORMULA);
+    pub(super) fn note_formulas(&mut self, links: &Links) {
+        let usual = (SPARE_FORMULAS.max(self.mirror.len() / GROUPS_PER_FORMULA))
+            .max(links.mean_entries() * self.cells.len() / ENTRIES_PER_FORMULA);
         self.busy_steps = match std::mem::take(&mut self.mirror.received) > usual {
             true if self.has_settled => (self.busy_steps + 1).min(2 * BUSY_STEPS),
             _ if self.completions > 0 => self.busy_steps,

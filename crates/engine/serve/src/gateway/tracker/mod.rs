@@ -36,6 +36,7 @@
 mod following;
 mod margins;
 mod mirroring;
+mod precision;
 mod replacement;
 
 use std::sync::Arc;
@@ -44,6 +45,7 @@ use skewproof_aggregate::{Count, Group};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_query::{Expr, Row, Selection, Shape, SqlError, Value};
 
+use self::precision::Change;
 use crate::gateway::compile::{compile, extremes_read, fixed_keys};
 use crate::gateway::held::{Held, check_copies, narrow};
 use crate::gateway::limit::{apply_limit, has_limit_or_offset, wanted};
@@ -54,7 +56,7 @@ use crate::protocol::search::{Found, Parts, Search};
 use crate::protocol::{WatchCommand, WatchId, WatchReport};
 use crate::ranking::mirror::Mirror;
 use crate::ranking::rank::{Place, Rank, is_within};
-use crate::ranking::tally::Tally;
+use crate::ranking::tally::{FINEST, Tally};
 use crate::{Key, MAX_ROWS, Map, Set, too_large};
 
 /// The versions after which a search that fell back to streaming or to finer bounds tries the
@@ -87,6 +89,8 @@ pub(crate) struct Tracker {
     cells: Vec<CellIndex>,
     /// Those of them that have said that they are still scanning for it.
     scanning: Set<CellIndex>,
+    /// Whether it has asked some for a scan since its last step.
+    pub has_asked_for_scan: bool,
     pub held: Held,
     threshold: Option<Rank>,
     /// The cells that have reported a candidate since the last answer. Only they are sent the new
@@ -122,8 +126,13 @@ pub(crate) struct Tracker {
     /// The version from which to go back to `compiled`.
     retry_at: Option<u64>,
     retry_versions: u64,
-    /// The tally that a successor should have, if a settled top-N would be cheaper with another.
+    /// The tally that a successor should have, if a settled top-N would be cheaper with one that it cannot change to.
     better_parts: Option<Parts>,
+    change: Option<Change>,
+    /// Whether it is in a lane apart, which is the only place for the finest tally.
+    pub is_apart: bool,
+    /// The steps for which it has waited for scans since it was last opened.
+    scan_steps: u32,
 }
 
 impl Tracker {
@@ -145,6 +154,7 @@ impl Tracker {
             fixed: fixed_keys(&selection),
             cells: Vec::new(),
             scanning: Set::default(),
+            has_asked_for_scan: false,
             held: Held::default(),
             threshold,
             contenders: Vec::new(),
@@ -166,8 +176,21 @@ impl Tracker {
             retry_at: None,
             retry_versions: FIRST_RETRY_VERSIONS,
             better_parts: None,
+            change: None,
+            is_apart: false,
+            scan_steps: 0,
             selection,
         }
+    }
+
+    /// Whether it is a top-N with a tally and an answer, which only a scan would give it again.
+    pub fn is_costly_to_reopen(&self) -> bool {
+        self.search.is_limited && self.precision().is_some() && self.has_settled
+    }
+
+    /// Whether it has yet to settle, after a scan of several pages.
+    pub fn is_slow_to_open(&self) -> bool {
+        !self.has_settled && self.scan_steps > 0
     }
 
     pub fn wants_successor(&self) -> bool {
@@ -285,12 +308,13 @@ impl Tracker {
         (self.has_settled, self.was_truncated, self.is_paging) = (false, false, false);
         self.is_seeding = matches!(parts, Parts::Tallied { .. }) && self.threshold.is_none();
         self.contenders.clear();
-        self.better_parts = None;
+        (self.better_parts, self.change, self.scan_steps) = (None, None, 0);
         self.scanning.clear();
-        self.open_in(&self.cells, links);
+        self.open_in(&self.cells.clone(), links);
     }
 
-    fn open_in(&self, cells: &[CellIndex], links: &mut Links) {
+    fn open_in(&mut self, cells: &[CellIndex], links: &mut Links) {
+        self.has_asked_for_scan |= !cells.is_empty();
         let (search, depth) = (self.search.clone(), self.depth);
         let threshold = self.threshold.clone().map(Arc::new);
         links.send(
@@ -312,6 +336,9 @@ impl Tracker {
             Some(true) => drop(self.scanning.insert(cell)),
             Some(false) => drop(self.scanning.remove(&cell)),
             None => {}
+        }
+        if report.is_refined {
+            self.note_refined(cell);
         }
         match report.threshold {
             Some(_) if self.is_seeding => self.was_truncated = true,
@@ -375,6 +402,11 @@ impl Tracker {
         !self.scanning.is_empty() || self.is_paging
     }
 
+    /// Whether it should take a step at every version, even at one that brings no news.
+    pub fn is_changing(&self) -> bool {
+        self.change.is_some()
+    }
+
     /// Whether cells send it all that it needs unasked, so that every step settles.
     pub fn needs_no_completion(&self) -> bool {
         !self.search.is_limited
@@ -391,17 +423,27 @@ impl Tracker {
         if self.held.len() > MAX_ROWS {
             return Err(too_large(MAX_ROWS));
         }
-        self.is_paging = false;
+        (self.is_paging, self.has_asked_for_scan) = (false, false);
         if self.is_scanning() {
+            self.scan_steps = self.scan_steps.saturating_add(1);
+            self.tighten_during_scan(links)?;
             return Ok(Progress::Scanning);
         }
         self.held.check_listed_values(links.max_listed_values)?;
         self.held.finish(&self.selection.view, &self.search)?;
         let has_enough = self.tighten();
-        self.note_formulas();
+        self.note_formulas(links);
         match self.cheaper_parts(version, links) {
-            Some(parts @ Parts::Tallied { .. }) if self.has_settled && self.search.is_limited => {
-                self.better_parts = Some(parts);
+            Some(parts @ Parts::Tallied { precision })
+                if self.has_settled && self.search.is_limited =>
+            {
+                match self
+                    .precision()
+                    .filter(|_| self.is_apart || precision < FINEST)
+                {
+                    Some(from) => self.begin_change(from, precision, links),
+                    None => self.better_parts = Some(parts),
+                }
             }
             Some(parts) => return Ok(self.reopen(parts, links)),
             None => {}
@@ -409,6 +451,9 @@ impl Tracker {
         // A cell that has been asked ahead may yet report a row that it is told to release.
         if has_enough && self.is_eviction_due() && links.ahead().is_none() {
             self.evict(links);
+        }
+        if has_enough {
+            self.go_on_changing(links);
         }
         self.is_paging = self.mirror_page(links);
         if self.is_paging {
@@ -480,6 +525,7 @@ impl Tracker {
         links.send(&self.cells, self.id, &command);
         (self.threshold, self.completions) = (Some(last.rank.clone()), 0);
         self.tally.lower();
+        self.has_asked_for_scan = true;
         true
     }
 

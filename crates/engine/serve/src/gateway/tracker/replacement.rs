@@ -58,6 +58,7 @@ impl Tracker {
         for cell in &new {
             self.tally.forget_cell(*cell);
             self.scanning.remove(cell);
+            self.note_refined(*cell);
         }
         for (key, margin) in std::mem::take(&mut self.tally.margins) {
             let (cells, kept): (Vec<_>, Vec<_>) =
