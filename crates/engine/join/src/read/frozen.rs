@@ -405,6 +405,22 @@ impl<'a> Reading<'a> {
         }
     }
 
+    /// How many blocks a [lookup](Self::lookup) of these values would search. It reads none.
+    pub fn blocks_with(&self, fixed: &[(usize, Value)]) -> usize {
+        let Some(Frozen { tier, .. }) = self.frozen() else {
+            return 0;
+        };
+        self.words_of(fixed).map_or(0, |(fixed, boxes)| {
+            let (columns, ordinals) = &prefix_of(tier, &fixed, &boxes);
+            let sought = (!columns.is_empty()).then_some(Sought {
+                columns,
+                ordinals,
+                len: 1,
+            });
+            sought.map_or(0, |it| tier.blocks_for(it).len())
+        })
+    }
+
     /// [`Self::lookup`] for frozen ids.
     pub(super) fn lookup_frozen(
         &self,

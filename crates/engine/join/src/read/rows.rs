@@ -221,9 +221,13 @@ impl<'a> Reading<'a> {
         mut visit: impl FnMut(Entry<'_>),
     ) {
         let sides = self.find_sides(&rows);
-        // A frozen row's words are not the cell's, so for those the search has only warmed the cache.
+        // A frozen row's boxed words are not the cell's, so for those the search has only warmed the cache.
         let are_hot = rows.first().is_some_and(|(id, _)| *id < FIRST_FROZEN_ID);
-        let sides = if are_hot { &sides[..] } else { &[] };
+        let sides = if are_hot || boxes.len() == 0 {
+            &sides[..]
+        } else {
+            &[]
+        };
         self.visit(rows.into_iter(), boxes, sides, |entry| {
             visit(entry);
             ControlFlow::Continue(())
@@ -281,6 +285,23 @@ impl<'a> RootRows<'a> {
                 })
             }
         }
+    }
+
+    /// Visits the position of each frozen row that has an entry, with its rows in the side factors.
+    pub fn sides_of_frozen(
+        &self,
+        mut visit: impl FnMut(usize, &mut dyn Iterator<Item = FactorRow<'_>>),
+    ) {
+        let Fetched { rows, boxes } = self.frozen;
+        let all = (self.frozen_positions.iter().enumerate())
+            .map(|(index, &at)| (self.ids[at], rows.row(index)));
+        let live = Vec::from_iter(all.filter(|(_, row)| !self.reading.is_empty(0, *row)));
+        let mut positions = self.frozen_positions.iter().copied();
+        self.reading.visit_all(live, boxes, |entry| {
+            if let Some(at) = positions.find(|at| self.ids[*at] == entry.id()) {
+                visit(at, &mut entry.rows().skip(1));
+            }
+        });
     }
 
     /// The positions of the rows that are [empty](FactorRow::is_empty).

@@ -97,6 +97,13 @@ impl Local<'_> {
         keys.slices().any(|mut fixed| fixed.all(is_within))
     }
 
+    /// How many frozen blocks it takes to [look up](Self::look_up) these slices.
+    pub fn blocks_with(&self, keys: &KeySet) -> usize {
+        let slices = keys.slices().filter(|_| self.reading.may_freeze());
+        let owned = slices.map(|it| Vec::from_iter(it.map(|(key, value)| (key, value.clone()))));
+        owned.map(|fixed| self.reading.blocks_with(&fixed)).sum()
+    }
+
     /// The ids in these slices in ascending order, and how many rows it took to find them. `None` if
     /// indexes do not find them within `max_rows`.
     pub fn look_up(&self, keys: &KeySet, max_rows: usize) -> Option<(Vec<u32>, usize)> {

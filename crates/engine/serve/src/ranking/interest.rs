@@ -45,9 +45,12 @@ impl Interest {
 pub(super) fn add_wanted_ids(
     reading: Reading<'_>,
     (side, rows): (usize, Vec<FactorRow<'_>>),
-    wants: impl FnOnce(usize) -> Vec<Want>,
+    wants: impl Fn(usize) -> Vec<Want>,
     ids: &mut Vec<u32>,
 ) {
+    if rows.is_empty() || wants(0).is_empty() {
+        return;
+    }
     let blocks = reading.segments_under(side, &rows);
     if blocks == 0 {
         return;

@@ -116,6 +116,8 @@ pub struct ChangeFilter {
     pub compared: u64,
     reminders: Agenda,
     scales: Scales,
+    /// Whether some ranking needs them.
+    is_scaled: bool,
 }
 
 /// The ids that have yet to be offered to an observer. Each list is taken from its end.
@@ -218,9 +220,13 @@ impl ChangeFilter {
         let measures = Vec::from_iter(self.rankings.iter().filter_map(measure));
         let is_scaled = reading.factors() > 1 && measures.iter().any(|measure| measure.is_scaled);
         match is_scaled {
-            true => self.scales.0.resize(reading.ids() as usize, f32::INFINITY),
+            true => self
+                .scales
+                .hot
+                .resize(reading.ids() as usize, f32::INFINITY),
             false => self.scales = Scales::default(),
         }
+        self.is_scaled = is_scaled;
         (measures, is_scaled)
     }
 
@@ -295,7 +301,7 @@ impl ChangeFilter {
                 true => ids.push(id),
                 false => bounded.push(id),
             }
-            if let Some(scale) = self.scales.0.get_mut(id as usize)
+            if let Some(scale) = self.scales.hot.get_mut(id as usize)
                 && before != after
             {
                 *scale = round_up(f64::from(*scale) * after / before);
@@ -383,7 +389,7 @@ impl ChangeFilter {
     ) {
         let earlier = wanted.len();
         self.ask(reading, ids, observer, wanted);
-        let is_unknown = |id: &u32| self.scales.0.get(*id as usize) == Some(&f32::INFINITY);
+        let is_unknown = |id: &u32| self.scales.hot.get(*id as usize) == Some(&f32::INFINITY);
         let unknown = Vec::from_iter(wanted[earlier..].iter().copied().filter(is_unknown));
         if !unknown.is_empty() {
             reading.sides_of(&unknown, |id, sides| {
@@ -401,12 +407,19 @@ impl ChangeFilter {
         observer: &mut impl Observer,
         wanted: &mut Vec<u32>,
     ) {
-        if !self.scales.0.is_empty() {
-            let scales = self.scales.0.as_ptr();
+        if !self.scales.hot.is_empty() {
+            let scales = self.scales.hot.as_ptr();
             (ids.iter()).for_each(|&id| prefetch(scales.wrapping_add(id as usize)));
         }
         let is_wanted = &mut [false; STRIDE][..ids.len()];
         reading.with_root_rows(ids, |rows| {
+            self.scales.frozen.clear();
+            if self.is_scaled && ids.iter().any(|id| *id >= FIRST_FROZEN_ID) {
+                self.scales.frozen.resize(ids.len(), f32::INFINITY);
+                rows.sides_of_frozen(|at, sides| {
+                    self.scales.frozen[at] = round_up(sides.map(band_top).product());
+                });
+            }
             observer.prefilter(rows, &self.scales, is_wanted);
             if reading.ids_can_empty() {
                 for position in rows.empty_positions() {

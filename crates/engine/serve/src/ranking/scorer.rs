@@ -19,12 +19,16 @@ const BAND_WIDTH: f64 = 1.25;
 /// For each entry by its id, no less than the product of the tops of its side factors' bands.
 /// Where that is not known, the scale is infinite or missing.
 #[derive(Debug, Default)]
-pub struct Scales(pub(super) Vec<f32>);
+pub struct Scales {
+    pub(super) hot: Vec<f32>,
+    /// Frozen entries are too many to remember. These are for the rows being prefiltered, by their positions.
+    pub(super) frozen: Vec<f32>,
+}
 
 impl Scales {
     #[inline]
     pub(super) fn note(&mut self, id: u32, scale: f32) {
-        if let Some(held) = self.0.get_mut(id as usize) {
+        if let Some(held) = self.hot.get_mut(id as usize) {
             *held = scale;
         }
     }
@@ -161,7 +165,7 @@ impl Scorer {
         };
         let own = self.own_score(roots, position, roots.number(position, measure));
         let own = raise(own, roots.drift(position, measure));
-        self.scaled(own, scales, roots.ids[position])
+        self.scaled(own, scales, roots.ids[position], position)
     }
 
     /// No less than any of the [`Scorer::scores`] of the entries in a frozen block. If only those under
@@ -192,8 +196,8 @@ impl Scorer {
             out[position] = raise(out[position], drift);
         }
         if self.max_scale != 1.0 {
-            for (score, &id) in out.iter_mut().zip(roots.ids) {
-                *score = self.scaled(*score, scales, id);
+            for (position, (score, &id)) in out.iter_mut().zip(roots.ids).enumerate() {
+                *score = self.scaled(*score, scales, id, position);
             }
         }
     }
@@ -220,8 +224,9 @@ impl Scorer {
     }
 
     #[inline(always)]
-    fn scaled(&self, own: f64, scales: &Scales, id: u32) -> f64 {
-        let (noted, max) = (scales.0.get(id as usize), self.max_scale);
+    fn scaled(&self, own: f64, scales: &Scales, id: u32, position: usize) -> f64 {
+        let noted = (scales.hot.get(id as usize)).or_else(|| scales.frozen.get(position));
+        let max = self.max_scale;
         let noted = noted.map_or(f64::INFINITY, |&scale| scale.into());
         // No scale is under 1, so a negative score is its own bound.
         let scaled = own * if noted < max { noted } else { max };

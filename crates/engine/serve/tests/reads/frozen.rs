@@ -2,10 +2,11 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use skewproof_join::{MemoryShelf, SegmentFile, Shelf};
 use skewproof_query::Value;
+use skewproof_serve::{Cells, PageLimits};
 
 use crate::world::{World, record, sorted};
 
@@ -124,5 +125,145 @@ fn a_near_tie_takes_the_lead_by_small_parts_that_are_frozen() {
         world.insert("a", vec![record(1, GROUPS - round, 0, 50 + round)]);
         world.publish();
         assert_eq!(reader.read(), world.expected(&reader.sql), "{round}");
+    }
+}
+
+/// A disk that has a block ready only at the version after the one in which it was first asked for it.
+#[derive(Clone, Default)]
+struct SlowDisk(Arc<Mutex<Requests>>);
+
+#[derive(Default)]
+struct Requests {
+    /// Each by its segment's address and its place there.
+    asked: BTreeSet<(usize, u64)>,
+    ready: BTreeSet<(usize, u64)>,
+    /// How many reads have had to wait.
+    waits: usize,
+}
+
+struct SlowFile(Arc<dyn SegmentFile>, SlowDisk);
+
+impl SlowDisk {
+    fn requests(&self) -> MutexGuard<'_, Requests> {
+        self.0.lock().expect("no panic")
+    }
+
+    /// Ends a version, and returns how many reads waited in it.
+    fn catch_up(&self) -> usize {
+        let requests = &mut *self.requests();
+        requests.ready.append(&mut requests.asked);
+        std::mem::take(&mut requests.waits)
+    }
+}
+
+impl Shelf for SlowDisk {
+    fn put(&self, bytes: Vec<u8>) -> Arc<dyn SegmentFile> {
+        Arc::new(SlowFile(MemoryShelf.put(bytes), self.clone()))
+    }
+}
+
+impl SegmentFile for SlowFile {
+    fn read(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let is_ready = self.read_at_once(range.clone()).is_some();
+        self.1.requests().waits += usize::from(!is_ready);
+        self.0.read(range)
+    }
+
+    fn read_at_once(&self, range: Range<u64>) -> Option<Vec<u8>> {
+        let (block, mut requests) = (
+            (std::ptr::from_ref(self).addr(), range.start),
+            self.1.requests(),
+        );
+        requests.asked.insert(block);
+        self.0
+            .read(range)
+            .filter(|_| requests.ready.contains(&block))
+    }
+
+    fn reject(&self) {}
+
+    fn memory_bytes(&self) -> usize {
+        0
+    }
+}
+
+/// One cell with 20 segments, each of which has a job on all of 400 machines. A later version is always waiting.
+fn frozen_fleet(disk: &SlowDisk) -> World {
+    let mut world = World::new(
+        "SELECT g, k, max(x) AS most FROM a JOIN c ON g = c.cg JOIN c j ON k = j.cg GROUP BY g, k",
+    );
+    world.insert("c", (0..420).map(|id| vec![Value::Int(id); 2]).collect());
+    for job in 400..420 {
+        world.insert(
+            "a",
+            (0..400).map(|g| record(job, g, 0, g * job % 997)).collect(),
+        );
+        let cell = &mut world.grid.cells[0];
+        cell.use_shelf(Arc::new(disk.clone()));
+        cell.set_cache_bytes(0);
+        cell.begin_freezing(1.0);
+        cell.freeze(usize::MAX);
+    }
+    world.grid.seal(2);
+    world.grid.seal(2);
+    world.grid.lags = true;
+    *disk.requests() = Requests::default();
+    world
+}
+
+#[test]
+fn no_reader_waits_for_the_disk_because_of_a_scan_for_another() {
+    let disk = SlowDisk::default();
+    let mut world = frozen_fleet(&disk);
+    let mut other = world.subscribe("SELECT * FROM v WHERE g = -1 AND k = -1");
+    world.grid.advance(&mut world.standing).expect("no faults");
+    let mut scanned = world.subscribe("SELECT * FROM v WHERE most % 500 = 7");
+    disk.catch_up();
+    for version in 0.. {
+        assert!(version < 10, "nothing is read ahead");
+        world.grid.seal(2);
+        world.grid.advance(&mut world.standing).expect("no faults");
+        assert_eq!(disk.catch_up(), 0);
+        other.read();
+        assert_eq!(other.version, world.grid.version());
+        if !scanned.read().is_empty() {
+            break;
+        }
+    }
+    assert_eq!(scanned.read(), sorted(world.expected(&scanned.sql)));
+}
+
+#[test]
+fn many_frozen_slices_are_opened_over_several_versions() {
+    let disk = SlowDisk::default();
+    let mut world = frozen_fleet(&disk);
+    world.grid.limits = PageLimits {
+        rows_scanned: 12_000,
+        ..PageLimits::default()
+    };
+    let sql = |g| format!("SELECT * FROM v WHERE g = {}", g * 40);
+    let mut panels = Vec::from_iter((0..10).map(|g| world.subscribe(&sql(g))));
+    let mut open = 0;
+    while open < panels.len() {
+        world.insert(
+            "a",
+            (0..10)
+                .map(|g| record(400 + open as i64, g * 40, 0, 5000))
+                .collect(),
+        );
+        world.grid.seal(2);
+        world.grid.advance(&mut world.standing).expect("no faults");
+        let now = panels
+            .iter_mut()
+            .map(|it| it.read())
+            .filter(|it| !it.is_empty())
+            .count();
+        assert!((1..=5).contains(&(now - open)), "{open} and then {now}");
+        open = now;
+    }
+    world.grid.lags = false;
+    world.publish();
+    for panel in &mut panels {
+        assert_eq!(panel.read(), sorted(world.expected(&panel.sql)));
     }
 }

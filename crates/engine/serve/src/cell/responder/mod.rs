@@ -4,8 +4,9 @@
 //! worker may answer other requests, apply later versions, or drop this one. That is safe because a
 //! step keeps only ids from the one before, and ids mean the same at every retained version.
 //!
-//! This file has the handling of commands, and `stages` has the work that follows them.
+//! This file has the handling of commands, and `stages` and `opening` have the work that follows them.
 
+mod opening;
 mod stages;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -33,6 +34,8 @@ const OPEN: usize = 0;
 const SCANNING: usize = 1;
 /// That of the watches that wait for the next scan.
 const QUEUED: usize = 2;
+/// That of the watches that wait for a later request to open them by an index.
+const PUT_OFF: usize = 3;
 
 /// How many rows one request may read for its watches. Only tests need other than the default, with
 /// which each limit amounts to at most a few milliseconds.
@@ -66,9 +69,11 @@ pub struct Responder {
     spans: Option<Arc<Spans>>,
     value_spans: Arc<[Spans]>,
     /// Every one of these is shown every change, so a scan may span versions.
-    watches: [Directory; 3],
+    watches: [Directory; 4],
     /// The scan's [cursor](Local::ids_at).
     scan_below: u32,
+    /// In how many requests in a row the scan has got nowhere, for want of a block.
+    stalls: u32,
     followed: Followed,
     /// The open watches that have ever mirrored a group.
     mirroring: BTreeSet<WatchId>,

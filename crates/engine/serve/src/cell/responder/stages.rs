@@ -7,14 +7,13 @@
 //! 5. The watches that found anything make their reports.
 //! 6. The parts of newly followed groups are gathered.
 //!
-//! A subscription's scan goes on in later requests, whatever their versions. Once it has ended, each
-//! entry has been shown since its last change, by the scan or in the first stage.
+//! `opening` has the second and the third.
 
 use std::collections::BTreeMap;
 
 use skewproof_join::Reading;
 
-use super::{OPEN, QUEUED, Responder, SCANNING, find_watch};
+use super::{OPEN, Responder, find_watch};
 use crate::cell::directory::Directory;
 use crate::cell::dispatch::{Pass, RemindAll};
 use crate::cell::gathering::Gathering;
@@ -22,30 +21,14 @@ use crate::cell::local::Local;
 use crate::cell::share::{NO_ID, Share};
 use crate::cell::watch::Watch;
 use crate::protocol::key_hash::hash_key;
-use crate::protocol::{Answer, PageLength, Refusal, ScanPage, WatchId, WatchReport};
+use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
 use crate::ranking::{ChangeFilter, Offers};
 use crate::{Key, Set};
 
-/// An entry that is seen costs about as much as this many rows that are passed over.
-const ROWS_PER_ENTRY_SEEN: usize = 16;
-/// The same for probing a row's sides.
-const ROWS_PER_PROBE: usize = 6;
-/// Reading a frozen row costs about as much as passing over this many more.
-const ROWS_PER_FROZEN_ROW: usize = 8;
-/// An index may lead to one hot row in this many, and to a page of them, since a scan would read them all.
-const INDEX_SHARE: usize = 4;
-/// An index may lead to one frozen row in this many, since a scan could have to read them all.
-const FROZEN_INDEX_SHARE: u32 = 16;
-/// A short page and a spare one are these parts of a full one.
-const SHORT_PAGE_DIVISOR: usize = 4;
-const SPARE_PAGE_DIVISOR: usize = 8;
-/// One scan serves watches that together keep about this many rows for their reports.
-const MAX_SCANNED_DEPTH: usize = 256 << 10;
-
 pub(super) struct Task {
     pub stage: Stage,
-    page: ScanPage,
-    is_standing: bool,
+    pub page: ScanPage,
+    pub is_standing: bool,
     /// The version of the last request.
     pub since: u64,
     /// The watches that this request opens, and that are in no directory yet.
@@ -54,15 +37,17 @@ pub(super) struct Task {
     pub loosened: Vec<WatchId>,
     /// Whether it closes any.
     pub has_closed: bool,
-    is_filter_outdated: bool,
+    pub is_filter_outdated: bool,
     /// The newly followed groups that this cell may have parts of.
     pub wanted: BTreeMap<WatchId, Set<Key>>,
     /// The same for those that begin or cease to be mirrored.
     pub remirrored: BTreeMap<WatchId, Vec<Key>>,
     /// The watches that may have something to report.
-    dirty: Vec<WatchId>,
-    rows_by_index: usize,
-    answer: Answer,
+    pub dirty: Vec<WatchId>,
+    /// The rows that indexes have led to so far, and the work of searching frozen blocks for them.
+    pub rows_by_index: usize,
+    pub work_by_index: usize,
+    pub answer: Answer,
 }
 
 /// What the next step of a task does.
@@ -106,6 +91,7 @@ impl Task {
             remirrored: BTreeMap::new(),
             dirty: Vec::new(),
             rows_by_index: 0,
+            work_by_index: 0,
             answer,
         }
     }
@@ -221,114 +207,6 @@ impl Responder {
         if ids.clone().next().is_some() {
             let watches = self.watches.iter_mut().flat_map(|it| &mut it.watches);
             (watches.flatten()).for_each(|watch| watch.forget_ids_at_once(ids.clone(), dirty));
-        }
-    }
-
-    fn start_new_watch(&mut self, local: Local<'_>, task: &mut Task, rows: &mut usize) -> Stage {
-        for id in task.loosened.drain(..) {
-            let watch = (self.watches.iter_mut()).find_map(|all| all.remove(id, &local.view.seed));
-            task.new.extend(watch.map(|watch| (id, watch)));
-        }
-        if std::mem::take(&mut task.is_filter_outdated) {
-            self.update_filter(local, &task.new, task.has_closed);
-        }
-        let Some((id, mut watch)) = task.new.pop_first() else {
-            return Stage::Scan {
-                work: 0,
-                reported: 0,
-            };
-        };
-        // A one-off read that is partway through a scan must go on with it.
-        let frozen = (local.reading.id_count() - local.reading.ids()) / FROZEN_INDEX_SHARE;
-        let share = (local.reading.ids() as usize / INDEX_SHARE).min(self.limits.rows_scanned);
-        let hot = self.limits.rows_by_index.max(share);
-        let most = (hot + frozen as usize).saturating_sub(task.rows_by_index);
-        let found = (task.page.below.is_none()).then(|| local.look_up(watch.keys(), most));
-        let Some((ids, visited)) = found.flatten() else {
-            if task.is_standing {
-                watch.note_scanning(true, &mut task.dirty);
-            }
-            self.watches[QUEUED].add(watch, &local.view.seed);
-            return Stage::NextNewWatch;
-        };
-        (task.rows_by_index, *rows) = (task.rows_by_index + visited, visited);
-        watch.note_scanning(false, &mut task.dirty);
-        debug_assert!(find_watch(&mut self.watches, id).is_none());
-        let mut alone = Directory::default();
-        alone.add(watch, &local.view.seed);
-        Stage::ShowSlices([alone], Offers::of(ids))
-    }
-
-    /// Shows some more entries to the watches that are being scanned for, newest first.
-    fn scan(
-        &mut self,
-        local: Local<'_>,
-        task: &mut Task,
-        mut work: usize,
-        mut reported: usize,
-        rows: &mut usize,
-    ) -> Stage {
-        if self.watches[SCANNING].is_empty() {
-            if self.watches[QUEUED].is_empty() {
-                return Stage::NextReport;
-            }
-            self.admit_to_scan(local);
-            self.scan_below = task.page.below.unwrap_or(u32::MAX);
-        }
-        let most_work = match task.page.length {
-            PageLength::Full => self.limits.rows_scanned.max(1),
-            PageLength::Short => self.limits.rows_scanned.div_ceil(SHORT_PAGE_DIVISOR),
-            PageLength::Spare => self.limits.rows_scanned.div_ceil(SPARE_PAGE_DIVISOR),
-            PageLength::Nothing => 0,
-        };
-        let is_spent = work >= most_work || (work > 0 && reported >= task.page.items as usize);
-        // With COUNT(DISTINCT), each page would gather the same large groups again.
-        if self.scan_below > 0 && is_spent && !local.has_distinct() {
-            task.answer.rest = Some(self.scan_below);
-            return Stage::NextReport;
-        }
-        let most = (self.rows_per_step.min(self.limits.rows_scanned)).max(1);
-        let mut ids = local.ids_at(self.scan_below, most);
-        if let Some((block, bounds)) = local.reading.block_at(ids.start) {
-            let mut watches = self.watches[SCANNING].watches.iter_mut().flatten();
-            work += ROWS_PER_ENTRY_SEEN;
-            match watches.any(|watch| watch.may_want_block(&local, bounds)) {
-                true => work += ids.len() * ROWS_PER_FROZEN_ROW,
-                false => ids = block.start..block.start,
-            }
-        }
-        (self.scan_below, *rows) = (local.cursor_after(ids.start), ids.len());
-        let scanning = &mut self.watches[SCANNING..=SCANNING];
-        let pass = &mut Pass::new(local, scanning, &mut self.followed, &mut task.dirty);
-        self.filter.observe_ids(local.reading, ids, pass);
-        work += *rows + pass.seen * ROWS_PER_ENTRY_SEEN;
-        work += pass.prefiltered.saturating_sub(*rows) * ROWS_PER_PROBE;
-        reported += pass.reported;
-        if self.scan_below == 0 {
-            for mut watch in std::mem::take(&mut self.watches[SCANNING]).into_watches() {
-                watch.note_scanning(false, &mut task.dirty);
-                work += watch.most_kept(local);
-                self.watches[OPEN].add(watch, &local.view.seed);
-            }
-        }
-        Stage::Scan { work, reported }
-    }
-
-    /// Has the next scan serve as many of the queued watches as it has room for.
-    fn admit_to_scan(&mut self, local: Local<'_>) {
-        let queued = self.watches[QUEUED].iter().map(|it| it.most_kept(local));
-        if queued.sum::<usize>() <= MAX_SCANNED_DEPTH {
-            return self.watches.swap(SCANNING, QUEUED);
-        }
-        let mut kept = 0;
-        for watch in std::mem::take(&mut self.watches[QUEUED]).into_watches() {
-            let directory = if kept < MAX_SCANNED_DEPTH {
-                SCANNING
-            } else {
-                QUEUED
-            };
-            kept += watch.most_kept(local);
-            self.watches[directory].add(watch, &local.view.seed);
         }
     }
 
