@@ -249,6 +249,10 @@ impl Cells {
         }
     }
 
+    pub fn can_freeze_more(&self) -> bool {
+        (self.cells.values()).any(|it| it.frozen.rows > 0 && it.freezable_bytes > 0)
+    }
+
     pub fn has_segments(&self, cell: CellId) -> bool {
         self.cells
             .get(&cell)

@@ -16,6 +16,8 @@ const HELD_FOR_A_BUDGET: f64 = 1.15;
 /// The budget's bounds, as shares of the limit.
 const LEAST_SHARE: f64 = 0.5;
 const MOST_SHARE: f64 = 0.75;
+/// The budget and the pinned versions together take at most this share.
+const SHARE_WITH_PINS: f64 = 0.9;
 /// A peak is half forgotten after this long.
 const HALF_LIFE: Duration = Duration::from_secs(300);
 /// Cells freeze about this much in a second without holding up a version, so the budget sinks no faster.
@@ -62,17 +64,21 @@ pub struct Headroom {
 
 impl Headroom {
     /// Takes a measurement, and returns how much the cells' newest rows may take. They now take `hot_bytes`.
+    /// Pinned versions take `pinned_bytes`. Rows freeze to make room for those, so that they need not be let go.
     pub fn budget(
         &mut self,
         limit: u64,
-        (hot_bytes, overhead): (u64, u64),
+        (hot_bytes, pinned_bytes, overhead): (u64, u64, u64),
         passed: Duration,
     ) -> u64 {
         let kept = 0.5_f64.powf(passed.div_duration_f64(HALF_LIFE));
         self.peak_overhead = (self.peak_overhead * kept).max(overhead as f64);
         let limit = limit as f64;
         let room = limit * CEILING_SHARE + CEILING_SLACK_BYTES - self.peak_overhead;
-        let wanted = (room / HELD_FOR_A_BUDGET).clamp(limit * LEAST_SHARE, limit * MOST_SHARE);
+        let beside_pins = limit * SHARE_WITH_PINS - pinned_bytes as f64;
+        let wanted = (room / HELD_FOR_A_BUDGET)
+            .min(beside_pins)
+            .clamp(limit * LEAST_SHARE, limit * MOST_SHARE);
         let used = self
             .budget
             .unwrap_or(wanted)
@@ -97,7 +103,7 @@ mod tests {
         for second in 0..8000 {
             let overhead = 100 * MIB + if second % 16 == 0 { hot * 7 / 10 } else { 0 };
             assert!(hot * 11 / 10 + overhead < LIMIT * 11 / 10 + 200_000_000);
-            hot = (hot + MIB).min(headroom.budget(LIMIT, (hot, overhead), SECOND));
+            hot = (hot + MIB).min(headroom.budget(LIMIT, (hot, 0, overhead), SECOND));
         }
         assert!(hot > LIMIT / 2, "{hot}");
     }
@@ -105,12 +111,18 @@ mod tests {
     #[test]
     fn the_budget_sinks_slowly_after_a_peak_and_comes_back_in_time() {
         let (mut headroom, full) = (Headroom::default(), LIMIT / 4 * 3);
-        assert_eq!(headroom.budget(LIMIT, (full, 0), SECOND), full);
+        assert_eq!(headroom.budget(LIMIT, (full, 0, 0), SECOND), full);
         assert_eq!(
-            headroom.budget(LIMIT, (full, LIMIT), SECOND),
+            headroom.budget(LIMIT, (full, 0, LIMIT), SECOND),
             full - 16 * MIB
         );
-        assert_eq!(headroom.budget(LIMIT, (0, LIMIT), SECOND), LIMIT / 2);
-        assert_eq!(headroom.budget(LIMIT, (0, 0), 3 * HALF_LIFE), full);
+        assert_eq!(headroom.budget(LIMIT, (0, 0, LIMIT), SECOND), LIMIT / 2);
+        assert_eq!(headroom.budget(LIMIT, (0, 0, 0), 3 * HALF_LIFE), full);
+    }
+
+    #[test]
+    fn rows_freeze_to_make_room_for_pinned_versions() {
+        let budget = |pinned| Headroom::default().budget(1000, (0, pinned, 0), SECOND);
+        assert_eq!([0, 150, 300, 900].map(budget), [750, 750, 600, 500]);
     }
 }

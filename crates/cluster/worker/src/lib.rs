@@ -608,12 +608,13 @@ impl Worker {
     }
 
     /// Sets the cells' budget by what the process holds. They must just have been measured.
-    fn leave_headroom(&mut self) {
+    fn leave_headroom(&mut self, pinned: u64) {
         if let Some(((tenant, headroom), limit)) = self.headroom.as_mut().zip(self.limits.memory) {
             let (hot, counted) = self.cells.hot_and_counted_bytes();
             let overhead = tenant.overhead(self.endpoint.host().usage().memory_bytes, counted);
-            let budget = headroom.budget(limit, (hot, overhead), timing::HEARTBEAT_INTERVAL);
-            tracing::trace!(target: "headroom", hot, counted, overhead, budget);
+            let sizes = (hot, pinned, overhead);
+            let budget = headroom.budget(limit, sizes, timing::HEARTBEAT_INTERVAL);
+            tracing::trace!(target: "headroom", hot, counted, pinned, overhead, budget);
             self.limits.hot = Some(budget);
         }
     }
@@ -653,7 +654,8 @@ impl Worker {
             (self.endpoint).tell_coordinators(Notice::Stored(view, cell, sample));
         }
         let views = (self.cells).review(self.limits.memory, self.endpoint.host().now());
-        self.leave_headroom();
+        let pinned = self.cells.held_bytes();
+        self.leave_headroom(pinned.values().sum());
         (self.cells).share_memory(self.limits, self.background.shelf());
         let is_short_of_memory = self.endpoint.host().is_short_of_memory();
         let held = self.held_bytes(&views);
@@ -667,8 +669,11 @@ impl Worker {
             .is_some_and(|it| held >= it - it / 8);
         let is_store_failing = || self.layout.views.values().any(|it| it.may_be_only_copy());
         (self.background.shelf()).set_cramped(is_cramped && !is_store_failing());
-        let too_old = limits::too_old(&self.cells.held_bytes(), held, limit);
+        let too_old = limits::too_old(&pinned, held, limit, self.cells.can_freeze_more());
         let mut report = self.endpoint.report();
+        if too_old > report.too_old {
+            tracing::debug!(too_old, held, ?pinned, "pinned versions no longer fit");
+        }
         report.too_old = too_old;
         report.memory_limit = self.limits.memory;
         report.backpressure = self.backpressure(&views);

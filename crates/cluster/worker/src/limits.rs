@@ -101,11 +101,17 @@ pub fn may_freeze_back(views: &[Footprint], limit: u64) -> bool {
 /// The newest version that must no longer be pinned, or 0. `held` is the memory that only old versions
 /// need, out of `all_bytes`. They leave the last fifth of the limit, or half of what is free if that is less.
 /// So they are let go before any input is refused, and yet a nearly full worker can finish a slow read.
-pub fn too_old(held: &BTreeMap<Version, u64>, all_bytes: u64, limit: Option<u64>) -> Version {
+/// One that `makes_room` for them, by freezing rows, leaves only the last twentieth.
+pub fn too_old(
+    held: &BTreeMap<Version, u64>,
+    all_bytes: u64,
+    limit: Option<u64>,
+    makes_room: bool,
+) -> Version {
     let live = all_bytes.saturating_sub(held.values().sum());
     let room = limit.map_or(u64::MAX, |limit| {
         let free = limit.saturating_sub(live);
-        free - (limit / 5).min(free / 2)
+        free - (limit / if makes_room { 20 } else { 5 }).min(free / 2)
     });
     let (budget, mut used) = (room.min(HELD_BASE_BYTES + 2 * live), 0);
     let over = held.iter().rev().find(|(_, bytes)| {
@@ -189,17 +195,24 @@ mod tests {
     fn the_oldest_pins_go_until_the_rest_fit() {
         const GIB: u64 = 1 << 30;
         let held = BTreeMap::from([(10, GIB), (20, GIB), (30, GIB)]);
-        assert_eq!(too_old(&held, 5 * GIB, None), 0);
-        assert_eq!(too_old(&held, 4 * GIB, None), 10);
-        assert_eq!(too_old(&held, 5 * GIB, Some(4 * GIB)), 20);
-        assert_eq!(too_old(&held, 5 * GIB, Some(0)), 30);
+        assert_eq!(too_old(&held, 5 * GIB, None, false), 0);
+        assert_eq!(too_old(&held, 4 * GIB, None, false), 10);
+        assert_eq!(too_old(&held, 5 * GIB, Some(4 * GIB), false), 20);
+        assert_eq!(too_old(&held, 5 * GIB, Some(0), false), 30);
     }
 
     #[test]
     fn a_nearly_full_worker_keeps_old_versions_in_half_of_what_is_free() {
         let held = BTreeMap::from([(10, 40), (20, 40)]);
-        assert_eq!(too_old(&held, 840 + 80, Some(1000)), 0);
-        assert_eq!(too_old(&held, 900 + 80, Some(1000)), 10);
+        assert_eq!(too_old(&held, 840 + 80, Some(1000), false), 0);
+        assert_eq!(too_old(&held, 900 + 80, Some(1000), false), 10);
+    }
+
+    #[test]
+    fn a_worker_that_can_freeze_rows_keeps_old_versions_in_most_of_what_is_free() {
+        let held = BTreeMap::from([(10, 150), (20, 150)]);
+        let too_old = |makes_room| too_old(&held, 640 + 300, Some(1000), makes_room);
+        assert_eq!([false, true].map(too_old), [10, 0]);
     }
 
     #[test]

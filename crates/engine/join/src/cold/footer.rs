@@ -99,6 +99,7 @@ impl Footer {
             starts: Vec::from_iter(take_table(rest).iter().map(|it| *it as u32)),
             fences: take_table(rest),
             bounds: take_table(rest).as_chunks().0.to_vec(),
+            last_key: Default::default(),
         });
         let (copies, deadlines) = (copies.collect(), take_table(rest));
         let deadlines = deadlines.as_chunks().0.iter().map(|words: &[Word; 2]| {
@@ -122,9 +123,18 @@ impl Segment {
         (serial, first_id): (u64, u32),
     ) -> Result<Self, Malformed> {
         let read = Footer::read(layout, read_piece(&*file, footer.clone()))?;
+        Ok(Self::new(file, (read, footer), (serial, first_id)))
+    }
+
+    /// The same for a file whose footer is at hand.
+    pub(super) fn new(
+        file: Arc<dyn SegmentFile>,
+        (read, footer): (Footer, Range<u64>),
+        (serial, first_id): (u64, u32),
+    ) -> Self {
         let rows = read.copies[0].starts[read.copies[0].blocks()];
         let deadlines = read.deadlines.iter().map(Deadlines::first);
-        Ok(Self {
+        Self {
             serial,
             first_id,
             rows,
@@ -138,7 +148,7 @@ impl Segment {
             slot: 0,
             side_bounds: Vec::new(),
             deadlines: read.deadlines,
-        })
+        }
     }
 }
 

@@ -1,7 +1,9 @@
 //! Decides when a cell freezes rows, and how many, so that it stays within an allowance.
 //!
-//! A cell freezes at the end of its own tasks, at a pace that follows its growth. One that is well past its
-//! allowance does not end its task until it is under, so fast input is slowed and never outruns it. What
+//! A cell freezes at the end of its own tasks, at a pace that follows its growth, so a round fills most of the time
+//! until the next. Readers see each frozen result move, so a round that hurried would delay them as much as the
+//! versions. The pace rises only as the cell gets fuller. One that is well past its allowance does not end its task
+//! until it is under, so fast input is slowed and never outruns it. What
 //! cannot freeze, such as most of the side factors and the segments' own fences, is taken off the allowance first.
 
 use std::sync::Arc;
@@ -29,11 +31,14 @@ const TASKS_BEFORE_SWEEP: usize = 16;
 const CACHE_DIVISOR: usize = 8;
 /// After a round that froze next to nothing, the next waits until the cell has grown by this share.
 const GROWTH_AFTER_FAILURE: f64 = 0.05;
-/// A round advances by at least this much in each task, which takes about a millisecond.
-const LEAST_EFFORT: usize = 4096;
+/// A round advances by at least this much in each task of a cell that is at its allowance. That takes about a
+/// millisecond. It is half as much for each such share by which the cell is under, and twice for each that it is over.
+const EFFORT_WHEN_FULL: usize = 4096;
+const DOUBLES_EVERY: f64 = 0.035;
+const LEAST_EFFORT: usize = 128;
 /// And by one more for this many bytes of growth, which is about twice what keeps up.
 const BYTES_AN_EFFORT: usize = 8;
-/// Past the allowance it goes this many times as fast, and from this share on the task waits for its end.
+/// Past the allowance that part goes this many times as fast, and from this share on the task waits for its end.
 const HASTE: usize = 4;
 const WAITS_FROM: f64 = 1.1;
 /// A version may thaw one part in this many of the allowance, or this many bytes, before rows freeze again.
@@ -98,6 +103,20 @@ impl Cell {
     }
 }
 
+/// One task's share of a round.
+fn effort(fullness: f64, grown_bytes: usize) -> usize {
+    let least = EFFORT_WHEN_FULL as f64 * ((fullness - 1.0) / DOUBLES_EVERY).exp2();
+    let (least, for_growth) = (
+        LEAST_EFFORT.max(least as usize),
+        grown_bytes / BYTES_AN_EFFORT,
+    );
+    match fullness {
+        ..1.0 => least + for_growth,
+        ..WAITS_FROM => least + HASTE * for_growth,
+        _ => usize::MAX,
+    }
+}
+
 /// Paces one cell's rounds of freezing.
 #[derive(Default)]
 pub struct Freezer {
@@ -111,6 +130,7 @@ pub struct Freezer {
     last_rest: u32,
     /// How many calm tasks have ended since it began to hold far more than it needs.
     wasteful_tasks: usize,
+    is_sweeping: bool,
 }
 
 impl Freezer {
@@ -122,7 +142,7 @@ impl Freezer {
         }) = allowance
         else {
             cell.reclaim();
-            return cell.freeze(LEAST_EFFORT);
+            return cell.freeze(EFFORT_WHEN_FULL);
         };
         let bytes = cell.hot_bytes();
         let grown = bytes.saturating_sub(std::mem::replace(&mut self.bytes, bytes));
@@ -140,7 +160,7 @@ impl Freezer {
         let has_rested = bytes >= self.rests_until.0 || self.rests_until.1 == 0;
         let sweeps = fullness < 1.0 && !cell.is_freezing() && self.takes_sweep(cell, allowed);
         if sweeps || (fullness >= ROUND_FROM && has_rested && !cell.is_freezing()) {
-            self.rows_before_round = cell.frozen_size().rows;
+            (self.rows_before_round, self.is_sweeping) = (cell.frozen_size().rows, sweeps);
             cell.begin_freezing(if sweeps {
                 1.0
             } else {
@@ -150,11 +170,10 @@ impl Freezer {
         if !cell.is_freezing() {
             return;
         }
-        cell.freeze(match fullness {
-            ..1.0 => LEAST_EFFORT + grown / BYTES_AN_EFFORT,
-            ..WAITS_FROM => HASTE * (LEAST_EFFORT + grown / BYTES_AN_EFFORT),
-            _ => usize::MAX,
-        });
+        // A sweep has all the rows to get through, however few there are.
+        let fullness = fullness.max(if self.is_sweeping { 1.0 } else { 0.0 });
+        tracing::trace!(target: "freezing", fullness, grown, allowed, fixed);
+        cell.freeze(effort(fullness, grown));
         self.bytes = cell.hot_bytes();
         if !cell.is_freezing() {
             self.end_round(cell);
@@ -163,11 +182,11 @@ impl Freezer {
 
     fn takes_sweep(&mut self, cell: &Cell, allowed: usize) -> bool {
         let held = cell.state_bytes() - cell.frozen_size().unsaved_bytes;
-        let is_calm = cell.undo_bytes() <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
         if held as f64 <= SWEEP_FROM * allowed as f64 {
             self.wasteful_tasks = 0;
             return false;
         }
+        let is_calm = cell.undo_bytes() <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
         self.wasteful_tasks += usize::from(is_calm);
         is_calm
             && self.wasteful_tasks >= TASKS_BEFORE_SWEEP

@@ -160,6 +160,12 @@ impl Cold {
                 let cached = self.blocks.get(tier.cache_key(address));
                 let (was_read, mut in_vain) = (cached.is_none(), 0);
                 let block = &cached.unwrap_or_else(|| self.block(tier, address));
+                let copy = &tier.segments[address.segment].copies[order];
+                if address.block + 1 == copy.blocks() {
+                    let last = |column: &usize| block.word(block.rows - 1, *column);
+                    (copy.last_key)
+                        .get_or_init(|| tier.layout.orders[order].iter().map(last).collect());
+                }
                 for &(_, key) in keys {
                     let rows =
                         block.rows_with(columns.iter().copied().zip(sought.words(key, &places)));

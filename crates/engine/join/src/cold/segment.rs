@@ -1,7 +1,7 @@
 //! What a cell keeps in memory of one segment: where its blocks are, and which rows are live.
 
 use std::ops::Range;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use skewproof_aggregate::Count;
 
@@ -46,6 +46,8 @@ pub(crate) struct SortedCopy {
     pub(super) starts: Vec<u32>,
     /// The ordinals of each block's first key, in the copy's order.
     pub(super) fences: Vec<Word>,
+    /// The same for its last key. That is not stored, so in a saved segment it is learnt from the last block.
+    pub(super) last_key: OnceLock<Box<[Word]>>,
     /// Of the root factor only: each block's least and greatest word in each column, and then each sum's.
     pub(super) bounds: Vec<[Word; 2]>,
 }
@@ -84,6 +86,9 @@ impl SortedCopy {
 
     /// The blocks that may have rows that start with `prefix`, of keys that are `keys` words long.
     pub(super) fn blocks_with(&self, prefix: &[Word], keys: usize) -> Range<usize> {
+        if (self.last_key.get()).is_some_and(|last| last[..prefix.len()] < *prefix) {
+            return 0..0;
+        }
         let fence = |block: usize| &self.fences[block * keys..][..prefix.len()];
         let later = partition_point(0..self.blocks(), |block| fence(block) < prefix);
         let equal = (later..self.blocks()).take_while(|block| fence(*block) == prefix);

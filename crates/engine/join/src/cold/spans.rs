@@ -116,20 +116,26 @@ impl Cell {
 }
 
 impl Tier {
-    /// The keys that the known spans leave any slot for, each with those slots.
+    /// The keys that the last key and the known spans leave any slot for, each with those slots.
     pub(super) fn within_spans(&self, sought: Sought<'_>) -> Vec<(usize, Slots)> {
-        let mut keys = Vec::from_iter((0..sought.len).map(|key| (key, self.taken)));
-        if sought.columns.len() > 1 && !self.spans.values.is_empty() {
-            let (order, places) = sought.order(&self.layout);
-            keys.retain_mut(|(key, slots)| {
-                let word = |at: usize| sought.ordinals[*key * places.len() + places[at]];
-                if let Some(value) = self.spans.values.get(&(order, word(0))) {
-                    *slots = *slots & value.slots_with(word(1));
-                }
-                !slots.is_empty()
-            });
+        if self.layout.order_for(sought.columns).is_none() {
+            return Vec::from_iter((0..sought.len).map(|key| (key, self.taken)));
         }
-        keys
+        let (order, places) = sought.order(&self.layout);
+        let last = self.last_keys.get(order).and_then(Option::as_deref);
+        let has_spans = places.len() > 1 && !self.spans.values.is_empty();
+        let slots_for = |key: usize| {
+            let is_past = |last: &[Word]| sought.words(key, &places).gt(last.iter().copied());
+            if last.is_some_and(is_past) {
+                return None;
+            }
+            let word = |at: usize| sought.ordinals[key * places.len() + places[at]];
+            let value = has_spans.then(|| self.spans.values.get(&(order, word(0))));
+            let slots =
+                (value.flatten()).map_or(self.taken, |it| self.taken & it.slots_with(word(1)));
+            (!slots.is_empty()).then_some((key, slots))
+        };
+        (0..sought.len).filter_map(slots_for).collect()
     }
 
     fn slots_starting_with(&self, order: usize, first: Word) -> Slots {

@@ -15,6 +15,7 @@ use super::search::Sought;
 use super::segment::Segment;
 use super::spans::Spans;
 use crate::storage::{PAGE_ROWS, STRIDE};
+use crate::word::Word;
 
 /// A long listing leaves its directory if it has ruled out no key in this many rounds of freezing.
 const ROUNDS_A_REVIEW: usize = 8;
@@ -33,6 +34,8 @@ pub(crate) struct Tier {
     wants_listing: AtomicBool,
     rounds: usize,
     pub(super) spans: Spans,
+    /// For each order, the last key of all the segments, if that is known. New keys often come after it.
+    pub(super) last_keys: Vec<Option<Box<[Word]>>>,
     /// What its table's hot rows took after their last turn in a round.
     pub(super) bytes_left: usize,
 }
@@ -65,6 +68,7 @@ impl Tier {
             wants_listing: AtomicBool::new(false),
             rounds: 0,
             spans: Spans::default(),
+            last_keys: Vec::new(),
             bytes_left: 0,
         }
     }
@@ -133,6 +137,14 @@ impl Tier {
         by_age.sort_unstable();
         self.newest_first = by_age.iter().map(|it| it.1).collect();
         self.taken = self.newest_first.iter().copied().collect();
+        let last_key = |order: usize| {
+            let all = self
+                .segments
+                .iter()
+                .map(|it| it.copies[order].last_key.get());
+            Option::<Vec<_>>::from_iter(all)?.into_iter().max().cloned()
+        };
+        self.last_keys = (0..self.layout.orders.len()).map(last_key).collect();
         for guide in &mut self.guides {
             let others = (self.segments.iter()).filter(|it| !it.listings[guide.set].is_entered);
             guide.covered = self.taken & !Slots::from_iter(others.map(|it| it.slot));

@@ -115,6 +115,7 @@ impl SegmentWriter {
                 self.rows = std::mem::take(&mut self.positions);
             }
             self.copy.shrink_to_fit();
+            self.copy.last_key = self.last_key.clone().into_boxed_slice().into();
             let next = copy_from(self.bytes.len());
             self.copies.push(std::mem::replace(&mut self.copy, next));
             (self.sorted, self.sorter) = Default::default();
@@ -195,14 +196,15 @@ impl SegmentWriter {
         if self.deadlines.iter().all(|it| it.first() == NEVER) {
             self.deadlines = Vec::new();
         }
+        self.deadlines.shrink_to_fit();
         let footer = Footer {
             copies: self.copies,
             listings,
             deadlines: self.deadlines,
         };
-        let footer = footer.write(layout, &mut self.bytes);
-        let segment = Segment::open(layout, shelf.put(self.bytes), footer, (serial, first_id));
-        (segment.expect("it has just been written"), self.rows)
+        let place = footer.write(layout, &mut self.bytes);
+        let segment = Segment::new(shelf.put(self.bytes), (footer, place), (serial, first_id));
+        (segment, self.rows)
     }
 }
 

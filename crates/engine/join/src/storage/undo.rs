@@ -10,6 +10,7 @@ use super::{Block, Row, VersionMark, Width, prefetch_all, unrolled};
 
 /// Records are allocated, and freed, this many at a time.
 const PAGE: u64 = 256;
+const SAMPLED_PAGES: usize = 4;
 
 /// Copies of rows, in the order they were made.
 pub(super) struct Copies {
@@ -156,14 +157,21 @@ impl Undo {
     }
 
     pub fn bytes(&self) -> usize {
-        (self.pages.iter().chain(&self.spare))
-            .map(Copies::bytes)
-            .sum()
+        self.bytes_of(self.pages.len() + self.spare.len())
     }
 
     /// The same without the first page, which even one changed row takes.
     pub fn further_bytes(&self) -> usize {
-        let further = self.pages.iter().chain(&self.spare).skip(1);
-        further.map(Copies::bytes).sum()
+        self.bytes_of((self.pages.len() + self.spare.len()).saturating_sub(1))
+    }
+
+    /// Pages differ only in what their sums have allocated, which is judged from a few.
+    fn bytes_of(&self, pages: usize) -> usize {
+        let sample = self
+            .pages
+            .iter()
+            .step_by(self.pages.len() / SAMPLED_PAGES + 1);
+        let sampled = sample.len().max(1);
+        sample.map(Copies::bytes).sum::<usize>() * pages / sampled
     }
 }
