@@ -661,17 +661,15 @@ impl Hosted {
     /// what the process has gained in that task is added to its last size.
     pub fn measure(&mut self) -> (usize, usize) {
         if let Some(Contents { cell, .. }) = self.contents.as_deref() {
-            self.size = (cell.state_bytes(), cell.stored_rows());
-            self.undo_bytes = cell.undo_bytes();
+            let sizes = cell.sizes();
+            (self.size, self.undo_bytes) = ((sizes.all, cell.stored_rows()), sizes.undo);
             self.pins = cell.pins().collect();
-            (self.hot_bytes, self.frozen) = (cell.hot_bytes(), cell.frozen_size());
-            self.hot_bytes += self.shadowing.bytes();
-            self.freezable_bytes = (self.allowance.as_ref()).map_or(0, |_| cell.freezable_bytes());
-            self.fixed_bytes = match self.allowance {
-                Some(_) => cell.unfreezable_bytes(),
-                None => self.hot_bytes,
+            (self.hot_bytes, self.frozen) = (sizes.hot + self.shadowing.bytes(), sizes.frozen);
+            (self.freezable_bytes, self.fixed_bytes) = match self.allowance {
+                Some(_) => (sizes.freezable(), sizes.unfreezable()),
+                None => (0, self.hot_bytes),
             };
-            self.spare_bytes = cell.spare_bytes() * usize::from(self.frozen.segments > 0);
+            self.spare_bytes = sizes.spare * usize::from(self.frozen.segments > 0);
             self.sampling.take_from(cell);
         }
         let passing = self.netting_bytes() + self.task_cost.bytes() + self.shadowing.bytes();

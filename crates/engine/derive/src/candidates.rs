@@ -5,6 +5,8 @@
 //! thousands of entries under it. Those are passed over if the dependent reads only keys and
 //! extremes, no such value has changed, and the entries exist at both versions or at neither.
 //!
+//! A row that has frozen has moved to another id. That alone makes neither id a candidate.
+//!
 //! **Invariant:** every entry whose [reduced](Derivation::reduce) partial differs is a candidate.
 
 use skewproof_join::{Effect, FIRST_FROZEN_ID, FactorRow, HeavyKey, Measure, Reading};
@@ -110,7 +112,7 @@ impl Relevance {
             id,
             only_by_root: id < FIRST_FROZEN_ID,
         };
-        let mut candidates = Vec::from_iter(new.changed_ids(old).into_iter().map(by_root));
+        let mut candidates = Vec::new();
         for key in new.heavy_keys() {
             if self.heavy_key_matters(key, old) {
                 candidates.extend(key.ids().map(by_root));
@@ -128,6 +130,16 @@ impl Relevance {
             new.ids_under(side, &rows, &mut add);
             new.frozen_ids_under(side, &rows, |_, _| true, add);
         }
+        let mut moved = new.merely_frozen(old);
+        if !moved.is_empty() {
+            // A hot id that stays needs its frozen one, or its entry would seem to have gone.
+            candidates.sort_unstable_by_key(|it| it.id);
+            moved.retain(|(hot, _)| candidates.binary_search_by_key(hot, |it| it.id).is_err());
+        }
+        let mut moved = Vec::from_iter(moved.into_iter().flat_map(<[u32; 2]>::from));
+        moved.sort_unstable();
+        let changed = new.changed_ids(old).into_iter();
+        candidates.extend((changed.filter(|id| moved.binary_search(id).is_err())).map(by_root));
         candidates.sort_unstable_by_key(|it| u64::from(it.id) << 1 | u64::from(it.only_by_root));
         candidates.dedup_by_key(|it| it.id);
         candidates

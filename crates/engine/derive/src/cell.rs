@@ -26,7 +26,7 @@ struct Pass<'a> {
     derivation: &'a Derivation,
     request: &'a Request,
     sides: Sides<'a>,
-    /// See [`Sides::has_moves`].
+    /// See [`Survey::has_moves`].
     has_moves: bool,
     plain: Option<Plain>,
     /// The size of the page's parts, if it is plain.
@@ -71,17 +71,6 @@ impl Derivation {
             .is_none_or(|(old, new)| old.version() <= new.version());
         let latest = new.or(old).filter(|_| is_ordered).ok_or_else(gone)?;
         let sides = Sides { old, new, latest };
-        let has_moves = sides.has_moves();
-        let mut pass = Pass {
-            derivation: self,
-            request,
-            sides,
-            has_moves,
-            plain: Plain::new(self, latest).filter(|_| !has_moves),
-            part_bytes: 0,
-            page: Page::new(request.on_error),
-        };
-        pass.page.plain = pass.plain.as_ref().map(|_| PlainRows::default());
         let surveyor = Surveyor {
             derivation: self,
             sides,
@@ -96,6 +85,17 @@ impl Derivation {
             relevant: old.and(new).and(surveyor.relevance.aggregates.clone()),
         };
         let mut survey = surveys.take(&subject);
+        let has_moves = survey.has_moves(&surveyor);
+        let mut pass = Pass {
+            derivation: self,
+            request,
+            sides,
+            has_moves,
+            plain: Plain::new(self, latest).filter(|_| !has_moves),
+            part_bytes: 0,
+            page: Page::new(request.on_error),
+        };
+        pass.page.plain = pass.plain.as_ref().map(|_| PlainRows::default());
         pass.compare_failed_records();
         pass.page.next_id = pass.run(&mut survey, &surveyor);
         surveys.keep(subject, survey);

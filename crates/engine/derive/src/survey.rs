@@ -106,6 +106,23 @@ impl Surveys {
 }
 
 impl Survey {
+    /// Whether a candidate's key may have different ids at the two versions.
+    pub fn has_moves(
+        &mut self,
+        Surveyor {
+            sides, relevance, ..
+        }: &Surveyor<'_>,
+    ) -> bool {
+        let has_frozen = |(old, new)| {
+            let all = self
+                .changed
+                .get_or_insert_with(|| relevance.candidates(old, new));
+            all.last().is_some_and(|it| it.id >= FIRST_FROZEN_ID)
+        };
+        sides.is_succession()
+            || (sides.has_moves() && sides.old.zip(sides.new).is_some_and(has_frozen))
+    }
+
     /// The chunk that covers the id `first`, and whether it had to be examined.
     pub fn chunk_at(&mut self, first: u32, surveyor: &Surveyor<'_>) -> (&Chunk, bool) {
         let known = self.chunks.range(..=first).next_back();

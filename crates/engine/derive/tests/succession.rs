@@ -1,4 +1,4 @@
-//! A dependent follows its source from a cell to the shadow that takes over from it.
+//! A dependent follows its source from a cell to the shadow that takes over from it, and while its rows freeze.
 
 #![allow(clippy::unwrap_used, reason = "the helpers are test code")]
 
@@ -95,6 +95,17 @@ fn source(catalog: &Catalog, rng: &mut StdRng) -> Cell {
 
 /// The dependent's entries, once it has had a snapshot of the first version and the changes to each other.
 fn follow(catalog: &Catalog, source: &Cell, versions: &[u64], is_late: bool) -> Vec<String> {
+    follow_counting(catalog, source, versions, is_late).0
+}
+
+/// The same, and how many entries were compared for the changes.
+fn follow_counting(
+    catalog: &Catalog,
+    source: &Cell,
+    versions: &[u64],
+    is_late: bool,
+) -> (Vec<String>, usize) {
+    let mut compared = 0;
     let program = Program::new(catalog.view("dependent").unwrap().clone());
     let derivation = Derivation::new(source.program().view(), program.clone());
     let (mut cell, mut surveys, mut old) = (Cell::new(program), Surveys::default(), None);
@@ -121,7 +132,9 @@ fn follow(catalog: &Catalog, source: &Cell, versions: &[u64], is_late: bool) -> 
             };
             let page =
                 derivation.read_page((source, (0, 0)), None, &request, &mut surveys, &|| is_late);
-            let page = page.unwrap().answer(&derivation, || is_late).unwrap();
+            let page = page.unwrap();
+            compared += page.compared * usize::from(old.is_some());
+            let page = page.answer(&derivation, || is_late).unwrap();
             for (alias, encoded) in &page.inputs {
                 cell.insert_encoded(*alias, &[encoded]).unwrap();
             }
@@ -136,18 +149,69 @@ fn follow(catalog: &Catalog, source: &Cell, versions: &[u64], is_late: bool) -> 
         ControlFlow::Continue(())
     });
     entries.sort();
-    Vec::from_iter(entries.iter().map(|it| format!("{it:?}")))
+    (
+        Vec::from_iter(entries.iter().map(|it| format!("{it:?}"))),
+        compared,
+    )
+}
+
+const DEPENDENTS: [&str; 3] = [
+    "SELECT job, machine, sum(n), max(used) AS used, max(name), count(*) FROM source GROUP BY 1, 2",
+    "SELECT job, machine, used, count(*) FROM source WHERE machine < 30 GROUP BY 1, 2, 3",
+    "SELECT job, machine, regexp_replace(name, 'j(.)', '\\1') AS name, count(*) FROM source GROUP BY 1, 2, 3",
+];
+
+#[test]
+fn rows_that_have_only_frozen_cost_a_dependent_nothing() {
+    let (catalog, rng) = (catalog(&[], DEPENDENTS[0]), &mut StdRng::seed_from_u64(0));
+    let mut cell = Cell::new(Program::new(catalog.view("source").unwrap().clone()));
+    cell.use_shelf(Arc::new(MemoryShelf));
+    insert(&mut [&mut cell], rng, 10, 2000);
+    cell.seal(1);
+    cell.begin_freezing(1.0);
+    cell.freeze(usize::MAX);
+    cell.seal(2);
+    assert!(cell.at(2).unwrap().moved_ids(cell.at(1).unwrap()).count() > 500);
+    let expected = follow(&catalog, &cell, &[2], false);
+    assert_eq!(
+        follow_counting(&catalog, &cell, &[1, 2], false),
+        (expected, 0)
+    );
+}
+
+#[test]
+fn the_changes_are_exact_however_rows_freeze_change_and_thaw_between_two_versions() {
+    for seed in 0..90 {
+        let ranged = [&[][..], &["u"], &["u", "j"]][seed / 3 % 3];
+        let catalog = catalog(ranged, DEPENDENTS[seed % 3]);
+        let rng = &mut StdRng::seed_from_u64(seed as u64);
+        let mut cell = Cell::new(Program::new(catalog.view("source").unwrap().clone()));
+        cell.use_shelf(Arc::new(MemoryShelf));
+        insert(&mut [&mut cell], rng, 0, 400);
+        for version in 1..=12 {
+            let second = version as i64 * 20;
+            cell.expire(second * SECOND);
+            // Under a dozen readings change no side.
+            let readings = *[0, 11, 11, 40].choose(rng).unwrap();
+            insert(&mut [&mut cell], rng, second, readings);
+            cell.begin_freezing(rng.random());
+            cell.freeze(rng.random_range(0..3000));
+            cell.seal(version);
+        }
+        let versions = Vec::from_iter((1..=9).filter(|it| *it == 9 || rng.random_bool(0.6)));
+        let expected = follow(&catalog, &cell, &[9], false);
+        assert_eq!(
+            follow(&catalog, &cell, &versions, seed % 2 == 0),
+            expected,
+            "seed {seed}"
+        );
+    }
 }
 
 #[test]
 fn the_changes_from_a_cell_to_its_shadow_lead_to_the_shadows_rows() {
-    let dependents = [
-        "SELECT job, machine, sum(n), max(used) AS used, max(name), count(*) FROM source GROUP BY 1, 2",
-        "SELECT job, machine, used, count(*) FROM source WHERE machine < 30 GROUP BY 1, 2, 3",
-        "SELECT job, machine, regexp_replace(name, 'j(.)', '\\1') AS name, count(*) FROM source GROUP BY 1, 2, 3",
-    ];
     for ranged in [&["u"][..], &["u", "j"], &["u", "j", "m"]] {
-        for (catalog, seed) in (dependents.iter().map(|it| catalog(ranged, it))).zip(0..) {
+        for (catalog, seed) in (DEPENDENTS.iter().map(|it| catalog(ranged, it))).zip(0..) {
             for seed in 4 * seed..4 * seed + 4 {
                 let source = source(&catalog, &mut StdRng::seed_from_u64(seed));
                 for versions in [[4, 5], [3, 6]] {

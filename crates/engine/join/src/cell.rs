@@ -435,6 +435,10 @@ impl Cell {
 
     /// About how much memory it holds, with indexes, undo records and pins.
     pub fn state_bytes(&self) -> usize {
+        self.bytes_beside_segments() + self.cold.as_ref().map_or(0, |cold| cold.sizes().2)
+    }
+
+    pub(crate) fn bytes_beside_segments(&self) -> usize {
         let tables = self.tables.iter().map(Table::bytes);
         tables
             .chain(self.factors.iter().map(Factor::bytes))
@@ -446,7 +450,6 @@ impl Cell {
             + self.heavy.bytes()
             + self.deletions.bytes()
             + self.leaders.bytes()
-            + self.cold.as_ref().map_or(0, |cold| cold.bytes())
             + self.failed.bytes()
             + self.predecessor_size().map_or(0, |(_, bytes)| bytes)
             + self.least_failures.len() * LEAST_FAILURE_BYTES

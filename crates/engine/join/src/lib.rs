@@ -69,7 +69,7 @@ mod word;
 pub use cell::Cell;
 pub use cold::{
     Allowance, Attaching, Blueprint, FIRST_FROZEN_ID, Freezer, FrozenSize, MemoryShelf, NextStep,
-    SegmentFile, Shelf, ThawLimit, Wait, has_paused_for_bytes, unless_absent,
+    SegmentFile, Shelf, Sizes, ThawLimit, Wait, has_paused_for_bytes, unless_absent,
 };
 pub use decode::Malformed;
 pub use failed::FailedRecords;

@@ -74,13 +74,14 @@ impl PackedBlock {
         let mut rest = &bytes[..];
         let (rows, columns): (usize, usize) = take(&mut rest);
         let mut at = bytes.len() - rest.len();
-        let columns = Vec::from_iter((0..columns).map(|_| Column::open(&bytes, &mut at, rows)));
+        let mut columns = Vec::from_iter((0..columns).map(|_| Column::open(&bytes, &mut at, rows)));
         let tails = match &bytes[at..] {
             [] => Vec::new(),
             tails => lz4_flex::decompress_size_prepended(tails).expect("its checksum was right"),
         };
         bytes.reserve_exact((at + PADDING).saturating_sub(bytes.len()));
         bytes.resize(at + PADDING, 0);
+        (columns.iter_mut()).for_each(|it| it.index_runs(&bytes, rows));
         Self {
             rows,
             columns,
@@ -119,6 +120,7 @@ impl PackedBlock {
     pub fn bytes(&self) -> usize {
         size_of::<Self>()
             + size_of_val(&self.columns[..])
+            + self.columns.iter().map(Column::bytes).sum::<usize>()
             + self.bytes.capacity()
             + self.tails.len()
     }

@@ -42,6 +42,9 @@ pub(super) struct Column {
     numbers: Numbers,
     /// How many runs there are, and their ends.
     runs: Option<(u32, Numbers)>,
+    /// The run of each row, if it has been [indexed](Self::index_runs).
+    #[serde(skip)]
+    run_of: Box<[u8]>,
 }
 
 impl Numbers {
@@ -134,6 +137,7 @@ impl Column {
             has_nulls,
             numbers: packed,
             runs: has_runs.then_some((ends.len() as u32, packed_ends)),
+            run_of: Box::default(),
         };
         put(out, &column);
         packed.write(if has_runs { &values } else { &numbers }, out);
@@ -156,11 +160,30 @@ impl Column {
         column
     }
 
+    /// Spares [`Self::get`] a search, if the runs are few enough. It takes a byte for each row.
+    pub fn index_runs(&mut self, bytes: &[u8], rows: usize) {
+        if let Some((runs @ ..=256, ends)) = self.runs {
+            let mut run_of = Vec::with_capacity(rows);
+            (0..runs as usize)
+                .for_each(|run| run_of.resize(ends.get(bytes, run) as usize, run as u8));
+            self.run_of = run_of.into();
+        }
+    }
+
+    /// The memory that it holds outside itself.
+    pub fn bytes(&self) -> usize {
+        self.run_of.len()
+    }
+
     #[inline]
     pub fn get(&self, bytes: &[u8], row: usize) -> Word {
-        let index = self.runs.map_or(row, |(runs, ends)| {
-            partition_point(0..runs as usize, |run| ends.get(bytes, run) <= row as u64)
-        });
+        let index = match (self.runs, self.run_of.get(row)) {
+            (None, _) => row,
+            (_, Some(run)) => usize::from(*run),
+            (Some((runs, ends)), None) => {
+                partition_point(0..runs as usize, |run| ends.get(bytes, run) <= row as u64)
+            }
+        };
         self.word_of(self.numbers.get(bytes, index), row)
     }
 
@@ -240,11 +263,13 @@ mod tests {
     fn packed_bytes(words: &[Word], is_float: bool) -> usize {
         let (mut bytes, mut end) = (Vec::new(), 0);
         Column::write(words, is_float, &mut bytes);
-        let column = Column::open(&bytes, &mut end, words.len());
+        let mut column = Column::open(&bytes, &mut end, words.len());
         assert_eq!(end, bytes.len());
         bytes.extend([0; PADDING]);
         let read = Vec::from_iter((0..words.len()).map(|row| column.get(&bytes, row)));
         assert_eq!(read, words);
+        column.index_runs(&bytes, words.len());
+        assert!((0..words.len()).map(|row| column.get(&bytes, row)).eq(read));
         end
     }
 

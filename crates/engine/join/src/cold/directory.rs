@@ -163,19 +163,28 @@ impl Directory {
         (number, Bucket { bytes, width }, rest as u32)
     }
 
-    /// The slots that have each of at most a stride of hashes. Their cache misses overlap.
-    pub fn find(&self, hashes: &[u32]) -> Vec<Slots> {
-        if self.buckets.is_empty() {
-            return vec![Slots::default(); hashes.len()];
-        }
-        for (_, bucket, entry) in hashes.iter().map(|hash| self.home(*hash)) {
+    /// The slots that have each of a few hashes. Their cache misses overlap.
+    pub fn find(&self, hashes: &[u32]) -> impl Iterator<Item = Slots> {
+        let is_empty = self.buckets.is_empty();
+        for (_, bucket, entry) in (hashes.iter().filter(|_| !is_empty)).map(|hash| self.home(*hash))
+        {
             prefetch((bucket.bytes.as_ptr()).wrapping_add(bucket.guess(entry) * bucket.width));
         }
-        Vec::from_iter(hashes.iter().map(|hash| {
-            let (_, bucket, entry) = self.home(*hash);
-            let common = self.common.get(hash).copied();
-            common.unwrap_or_else(|| bucket.slots(entry, bucket.place(entry)).collect())
-        }))
+        // Keys that come together often share their first column.
+        let mut last = None;
+        hashes.iter().map(move |&hash| match last {
+            _ if is_empty => Slots::default(),
+            Some((before, slots)) if before == hash => slots,
+            _ => last.insert((hash, self.slots_of(hash))).1,
+        })
+    }
+
+    #[inline]
+    fn slots_of(&self, hash: u32) -> Slots {
+        self.common.get(&hash).copied().unwrap_or_else(|| {
+            let (_, bucket, entry) = self.home(hash);
+            bucket.slots(entry, bucket.place(entry)).collect()
+        })
     }
 
     /// Adds hashes, which must ascend and differ.

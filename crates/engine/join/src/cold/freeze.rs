@@ -8,16 +8,17 @@ use std::sync::Arc;
 
 use super::Tier;
 use super::layout::Role;
+use super::liveness::Origin;
 use super::quiet::{MAX_AGE, Quiet};
 use super::record::{Record, terms_at};
 use super::search::Address;
 use super::writer::SegmentWriter;
-use crate::Cell;
 use crate::delta::IntersectionCache;
 use crate::expiry::head_of;
 use crate::plan::Ledger;
 use crate::signed::remove_facts;
 use crate::storage::{NO_ROW, RowSet, STRIDE};
+use crate::{Cell, Reading};
 
 pub(super) const MAX_SEGMENT_ROWS: usize = 2 << 20;
 /// Looking over this many rows costs about as much as packing one.
@@ -73,6 +74,24 @@ impl Round {
                 Stage::Write(writer) => writer.bytes(),
                 Stage::Melt(_) | Stage::Pin { .. } => 0,
             }
+    }
+}
+
+impl Reading<'_> {
+    /// The hot id and the frozen id of each root row that has frozen since `old`, and has not changed at all.
+    /// Both are among the [changed ids](Self::changed_ids).
+    pub fn merely_frozen(&self, old: Self) -> Vec<(u32, u32)> {
+        let Some(tier) = self.cell.frozen_tier(self.cell.tables.len()) else {
+            return Vec::new();
+        };
+        let [before, now] = [old, *self].map(|it| self.cell.cold().seal_of(it.version()));
+        let mark = &self.cell.factors[0].marks()[old.mark];
+        let pairs = tier.segments.iter().flat_map(|segment| {
+            let origins = segment.liveness.origins(before, now);
+            let unchanged = origins.filter(|it| !mark.predates_stamp(it.row, it.stamp));
+            unchanged.map(|it| (it.row, segment.first_id + it.position))
+        });
+        pairs.collect()
     }
 }
 
@@ -345,6 +364,16 @@ impl Cell {
         (moves.iter()).for_each(|(position, _)| liveness.enter(*position, seal));
         let rows = Vec::from_iter(moves.iter().map(|(_, row)| *row));
         if table == self.tables.len() {
+            let origins = Vec::from_iter(moves.iter().map(|&(position, row)| {
+                let stamp = self.factors[0].stamp_of(row);
+                Origin {
+                    position,
+                    row,
+                    stamp,
+                }
+            }));
+            let liveness = &mut self.tier_mut(table).segments[segment].liveness;
+            liveness.note_origins(origins.into_iter());
             self.thaw_adopted();
             self.bound_sides_of(segment, &rows);
         }

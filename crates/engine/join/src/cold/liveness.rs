@@ -33,6 +33,16 @@ pub(crate) struct Liveness {
     /// 64 positions and by the first seal that lacks them, and those pairs are also listed the other way round.
     left: BTreeMap<(u32, u64), u64>,
     left_in_order: VecDeque<(u64, u32)>,
+    /// The rows that have entered since then, in order.
+    origins: VecDeque<Origin>,
+}
+
+/// The hot row that one position was taken from, and the stamp that it had until then.
+#[derive(Clone, Copy)]
+pub(super) struct Origin {
+    pub position: u32,
+    pub row: u32,
+    pub stamp: u64,
 }
 
 impl Liveness {
@@ -89,6 +99,20 @@ impl Liveness {
         }
     }
 
+    pub(super) fn note_origins(&mut self, origins: impl Iterator<Item = Origin>) {
+        self.origins.extend(origins);
+    }
+
+    /// Those of the rows that entered between two seals, and are live at the later.
+    pub(super) fn origins(&self, old: u64, new: u64) -> impl Iterator<Item = Origin> {
+        let after = |seal| {
+            let entered = self.entered_by(seal);
+            self.origins.partition_point(|it| it.position < entered)
+        };
+        let entered = self.origins.range(after(old)..after(new)).copied();
+        entered.filter(move |it| self.was_live(it.position, new))
+    }
+
     /// Returns whether the row was live.
     pub(super) fn leave(&mut self, position: u32, seal: Option<u64>) -> bool {
         if !self.is_live(position) {
@@ -119,8 +143,8 @@ impl Liveness {
 
     /// No row from this position on was live at a seal.
     pub fn entered_by(&self, seal: u64) -> u32 {
-        let earlier = self.entered.iter().rfind(|it| it.0 <= seal);
-        earlier.map_or(0, |it| it.1)
+        let earlier = &self.entered[..self.entered.partition_point(|it| it.0 <= seal)];
+        earlier.last().map_or(0, |it| it.1)
     }
 
     #[inline]
@@ -179,6 +203,19 @@ impl Liveness {
         while let Some((seal, stretch)) = self.left_in_order.pop_front_if(|it| it.0 <= oldest) {
             self.left.remove(&(stretch, seal));
         }
+        if self.origins.capacity() > 0 {
+            let entered = self.entered_by(oldest);
+            while (self.origins.pop_front_if(|it| it.position < entered)).is_some() {}
+            if self.origins.len() * 4 < self.origins.capacity() {
+                self.origins.shrink_to_fit();
+            }
+        }
+        // A slow round has an item here for each of thousands of versions.
+        let passed = self.entered.partition_point(|it| it.0 <= oldest);
+        if passed > 1 {
+            self.entered.drain(..passed - 1);
+            self.entered.shrink_to(2 * self.entered.len());
+        }
         if self.left.len() * 4 < self.left_in_order.capacity() {
             self.left_in_order.shrink_to_fit();
         }
@@ -193,6 +230,7 @@ impl Liveness {
     pub(super) fn undo_bytes(&self) -> usize {
         self.left.len() * 2 * size_of::<(u32, u64, u64)>()
             + self.left_in_order.capacity() * size_of::<(u64, u32)>()
+            + self.origins.capacity() * size_of::<Origin>()
     }
 
     pub(super) fn bytes(&self) -> usize {

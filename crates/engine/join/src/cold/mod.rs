@@ -70,7 +70,7 @@ use serde::de::DeserializeOwned;
 pub use attach::Attaching;
 pub(crate) use fan_out::Owed;
 pub use file::{MemoryShelf, SegmentFile, Shelf, Wait, has_paused_for_bytes, unless_absent};
-pub use pace::{Allowance, Freezer};
+pub use pace::{Allowance, Freezer, Sizes};
 pub(crate) use pages::FrozenPage;
 pub(crate) use record::RecordReader;
 pub use relief::ThawLimit;
@@ -131,6 +131,10 @@ impl Cold {
         self.tiers.iter().flatten().flat_map(|tier| &tier.segments)
     }
 
+    fn live_rows(&self) -> usize {
+        self.segments().map(|it| it.liveness.live as usize).sum()
+    }
+
     fn segments_mut(&mut self) -> impl Iterator<Item = &mut Segment> {
         self.tiers
             .iter_mut()
@@ -167,11 +171,23 @@ impl Cold {
         self.segments().map(|it| it.liveness.undo_bytes()).sum()
     }
 
-    pub fn bytes(&self) -> usize {
-        self.tiers.iter().flatten().map(Tier::bytes).sum::<usize>()
+    /// How much is frozen, the memory that only old versions need, and all the memory.
+    pub fn sizes(&self) -> (FrozenSize, usize, usize) {
+        let (mut frozen, mut undo, mut all) = (FrozenSize::default(), 0, 0);
+        for segment in self.segments() {
+            frozen.segments += 1;
+            frozen.rows += segment.liveness.live as usize;
+            frozen.bytes += segment.footer.end as usize;
+            frozen.unsaved_bytes += segment.file.memory_bytes();
+            undo += segment.liveness.undo_bytes();
+            all += segment.memory_bytes();
+        }
+        all += self.tiers.iter().flatten().map(Tier::bytes).sum::<usize>()
+            + frozen.unsaved_bytes
             + self.blocks.bytes()
             + self.found_at.bytes()
-            + self.round.as_ref().map_or(0, Round::bytes)
+            + self.round.as_ref().map_or(0, Round::bytes);
+        (frozen, undo, all)
     }
 }
 
@@ -221,13 +237,10 @@ impl Cell {
 
     /// How much is frozen.
     pub fn frozen_size(&self) -> FrozenSize {
-        let segments = || self.cold.iter().flat_map(|cold| cold.segments());
-        FrozenSize {
-            segments: segments().count(),
-            rows: segments().map(|it| it.liveness.live as usize).sum(),
-            bytes: segments().map(|it| it.footer.end as usize).sum(),
-            unsaved_bytes: segments().map(|it| it.file.memory_bytes()).sum(),
-        }
+        self.cold
+            .as_ref()
+            .map(|it| it.sizes().0)
+            .unwrap_or_default()
     }
 
     /// The part of [`Self::state_bytes`] that removed rows have left or soon will, and that new rows will take.

@@ -9,8 +9,9 @@
 use std::sync::Arc;
 
 use super::layout::can_freeze;
-use super::{Shelf, ThawLimit};
+use super::{FrozenSize, Shelf, ThawLimit};
 use crate::Cell;
+use crate::storage::Factor;
 
 /// Rows that can freeze get at least one part in this many of the allowance.
 const LEAST_ROOM_DIVISOR: usize = 4;
@@ -38,6 +39,8 @@ const DOUBLES_EVERY: f64 = 0.035;
 const LEAST_EFFORT: usize = 128;
 /// And by one more for this many bytes of growth, which is about twice what keeps up.
 const BYTES_AN_EFFORT: usize = 8;
+/// Memory grows in jumps, so under the allowance that effort is spread over about this many tasks.
+const PAID_OVER_TASKS: usize = 16;
 /// Past the allowance that part goes this many times as fast, and from this share on the task waits for its end.
 const HASTE: usize = 4;
 const WAITS_FROM: f64 = 1.1;
@@ -64,63 +67,85 @@ impl Allowance {
     }
 }
 
-impl Cell {
-    /// The memory that it needs for its newest version. The rest is soon given back or used again.
-    pub fn hot_bytes(&self) -> usize {
-        let pinned: usize = self.pins().map(|(_, bytes)| bytes).sum();
-        let passing = self.undo_bytes() + self.spare_bytes() + self.frozen_size().unsaved_bytes;
-        self.state_bytes().saturating_sub(pinned + passing)
-    }
+/// A cell's memory in bytes, by what it is for. Each version needs these, so they are found in one pass.
+#[derive(Clone, Copy, Default)]
+pub struct Sizes {
+    /// [`Cell::state_bytes`], of which each of the others is a part.
+    pub all: usize,
+    /// [`Cell::undo_bytes`].
+    pub undo: usize,
+    /// [`Cell::spare_bytes`].
+    pub spare: usize,
+    /// What the newest version needs. The rest is soon given back or used again.
+    pub hot: usize,
+    /// The part of that which no freezing would free.
+    fixed: usize,
+    /// [`Cell::frozen_size`].
+    pub frozen: FrozenSize,
+}
 
-    /// About the part of that which it could give up by freezing rows, and still run well.
-    pub fn freezable_bytes(&self) -> usize {
-        let hot = Some(self.hot_bytes()).filter(|hot| *hot > WORKING_BYTES);
-        let rows = hot.map_or(0, |hot| hot.saturating_sub(self.fixed_bytes()));
+impl Sizes {
+    /// About the part of the hot bytes that the cell could give up by freezing rows, and still run well.
+    pub fn freezable(&self) -> usize {
+        let rows = self.hot.saturating_sub(self.fixed);
         rows.saturating_sub(WORKING_BYTES.max(rows / WORKING_DIVISOR))
     }
 
     /// The part that no freezing would free, unless the cell is too small for that to matter.
-    pub fn unfreezable_bytes(&self) -> usize {
-        match self.hot_bytes() > WORKING_BYTES {
-            true => self.fixed_bytes(),
+    pub fn unfreezable(&self) -> usize {
+        self.fixed * usize::from(self.hot > WORKING_BYTES)
+    }
+}
+
+impl Cell {
+    /// How much memory it holds, and for what.
+    pub fn sizes(&self) -> Sizes {
+        let (frozen, cold_undo, cold) = self.cold.as_ref().map(|it| it.sizes()).unwrap_or_default();
+        let pinned: usize = self.pins().map(|(_, bytes)| bytes).sum();
+        let (all, spare) = (self.bytes_beside_segments() + cold, self.spare_bytes());
+        let undo = self.factors.iter().map(Factor::undo_bytes).sum::<usize>() + cold_undo;
+        let hot = all.saturating_sub(pinned + undo + spare + frozen.unsaved_bytes);
+        let fixed = match self.cold.is_some() || hot > WORKING_BYTES {
+            true => {
+                self.fixed_table_bytes() + cold.saturating_sub(cold_undo + frozen.unsaved_bytes)
+            }
             false => 0,
+        };
+        Sizes {
+            all,
+            undo,
+            spare,
+            hot,
+            fixed,
+            frozen,
         }
     }
 
-    fn fixed_bytes(&self) -> usize {
-        let staying = (0..=self.tables.len()).filter(|it| !can_freeze(&self.program, *it));
-        let tables = staying.map(|it| self.numbered(it));
-        let cold = self
-            .cold
-            .as_ref()
-            .map_or(0, |it| it.bytes() - it.undo_bytes());
-        tables
+    fn fixed_table_bytes(&self) -> usize {
+        let stays = |table: &usize| match &self.cold {
+            Some(cold) => cold.tiers[*table].is_none(),
+            None => !can_freeze(&self.program, *table),
+        };
+        let staying = (0..=self.tables.len())
+            .filter(stays)
+            .map(|it| self.numbered(it));
+        staying
             .map(|it| it.bytes() - it.spare_bytes())
             .sum::<usize>()
             + self.fixed_side_bytes()
             + self.leaders.bytes()
-            + cold.saturating_sub(self.frozen_size().unsaved_bytes)
     }
-}
 
-/// One task's share of a round.
-fn effort(fullness: f64, grown_bytes: usize) -> usize {
-    let least = EFFORT_WHEN_FULL as f64 * ((fullness - 1.0) / DOUBLES_EVERY).exp2();
-    let (least, for_growth) = (
-        LEAST_EFFORT.max(least as usize),
-        grown_bytes / BYTES_AN_EFFORT,
-    );
-    match fullness {
-        ..1.0 => least + for_growth,
-        ..WAITS_FROM => least + HASTE * for_growth,
-        _ => usize::MAX,
+    /// The memory that it needs for its newest version.
+    pub fn hot_bytes(&self) -> usize {
+        self.sizes().hot
     }
 }
 
 /// Paces one cell's rounds of freezing.
 #[derive(Default)]
 pub struct Freezer {
-    /// Its hot bytes at the end of the last task.
+    /// Its hot bytes that can freeze, at the end of the last task.
     bytes: usize,
     /// Its frozen rows when the last round began.
     rows_before_round: usize,
@@ -131,6 +156,8 @@ pub struct Freezer {
     /// How many calm tasks have ended since it began to hold far more than it needs.
     wasteful_tasks: usize,
     is_sweeping: bool,
+    /// The effort that growth has called for, and that has yet to be made.
+    owed: usize,
 }
 
 impl Freezer {
@@ -144,23 +171,25 @@ impl Freezer {
             cell.reclaim();
             return cell.freeze(EFFORT_WHEN_FULL);
         };
-        let bytes = cell.hot_bytes();
-        let grown = bytes.saturating_sub(std::mem::replace(&mut self.bytes, bytes));
+        let mut sizes = cell.sizes();
+        let (bytes, fixed) = (sizes.hot, sizes.fixed);
+        let rows = bytes.saturating_sub(fixed);
+        let grown = rows.saturating_sub(std::mem::replace(&mut self.bytes, rows));
         if cell.cold.is_none() && (bytes as f64) < allowed as f64 * WATCHED_FROM {
             return;
         }
         cell.use_shelf(shelf);
-        let fixed = cell.fixed_bytes();
         let room = allowed
             .saturating_sub(fixed)
             .max(allowed.div_ceil(LEAST_ROOM_DIVISOR));
-        let fullness = bytes.saturating_sub(fixed) as f64 / room as f64;
+        let fullness = rows as f64 / room as f64;
         cell.set_cache_bytes(allowed / CACHE_DIVISOR);
         self.rests_until.1 = self.rests_until.1.saturating_sub(1);
         let has_rested = bytes >= self.rests_until.0 || self.rests_until.1 == 0;
-        let sweeps = fullness < 1.0 && !cell.is_freezing() && self.takes_sweep(cell, allowed);
+        let sweeps =
+            fullness < 1.0 && !cell.is_freezing() && self.takes_sweep(cell, &sizes, allowed);
         if sweeps || (fullness >= ROUND_FROM && has_rested && !cell.is_freezing()) {
-            (self.rows_before_round, self.is_sweeping) = (cell.frozen_size().rows, sweeps);
+            (self.rows_before_round, self.is_sweeping) = (sizes.frozen.rows, sweeps);
             cell.begin_freezing(if sweeps {
                 1.0
             } else {
@@ -173,42 +202,60 @@ impl Freezer {
         // A sweep has all the rows to get through, however few there are.
         let fullness = fullness.max(if self.is_sweeping { 1.0 } else { 0.0 });
         tracing::trace!(target: "freezing", fullness, grown, allowed, fixed);
-        cell.freeze(effort(fullness, grown));
-        self.bytes = cell.hot_bytes();
+        cell.freeze(self.effort(fullness, grown));
+        if !cell.is_freezing() || cell.cold().live_rows() != sizes.frozen.rows {
+            sizes = cell.sizes();
+            self.bytes = sizes.hot.saturating_sub(sizes.fixed);
+        }
         if !cell.is_freezing() {
-            self.end_round(cell);
+            self.end_round(cell, &sizes);
         }
     }
 
-    fn takes_sweep(&mut self, cell: &Cell, allowed: usize) -> bool {
-        let held = cell.state_bytes() - cell.frozen_size().unsaved_bytes;
-        if held as f64 <= SWEEP_FROM * allowed as f64 {
+    /// One task's share of a round.
+    fn effort(&mut self, fullness: f64, grown_bytes: usize) -> usize {
+        let least = EFFORT_WHEN_FULL as f64 * ((fullness - 1.0) / DOUBLES_EVERY).exp2();
+        let least = LEAST_EFFORT.max(least as usize);
+        self.owed += grown_bytes / BYTES_AN_EFFORT;
+        let paid = self.owed / if fullness < 1.0 { PAID_OVER_TASKS } else { 1 };
+        self.owed -= paid;
+        match fullness {
+            ..1.0 => least + paid,
+            ..WAITS_FROM => least + HASTE * paid,
+            _ => usize::MAX,
+        }
+    }
+
+    fn takes_sweep(&mut self, cell: &Cell, sizes: &Sizes, allowed: usize) -> bool {
+        if (sizes.all - sizes.frozen.unsaved_bytes) as f64 <= SWEEP_FROM * allowed as f64 {
             self.wasteful_tasks = 0;
             return false;
         }
-        let is_calm = cell.undo_bytes() <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
+        let is_calm = sizes.undo <= allowed / CACHE_DIVISOR && cell.pins().next().is_none();
         self.wasteful_tasks += usize::from(is_calm);
         is_calm
             && self.wasteful_tasks >= TASKS_BEFORE_SWEEP
             && self.wasteful_tasks.is_power_of_two()
     }
 
-    fn end_round(&mut self, cell: &Cell) {
+    fn end_round(&mut self, cell: &Cell, sizes: &Sizes) {
         /// About what a hot row takes at most, and what looking one over is worth in tasks.
         const ROW_BYTES: usize = 256;
         const BYTES_A_TASK: usize = 256 << 10;
-        let frozen = cell.frozen_size();
+        let Sizes {
+            hot, fixed, frozen, ..
+        } = *sizes;
         tracing::debug!(
             view = cell.program().view().id,
-            self.bytes,
-            fixed = cell.fixed_bytes(),
+            hot,
+            fixed,
             ?frozen,
             "froze"
         );
-        let growth = (self.bytes as f64 * GROWTH_AFTER_FAILURE) as usize;
+        let growth = (hot as f64 * GROWTH_AFTER_FAILURE) as usize;
         if frozen.rows.saturating_sub(self.rows_before_round) * ROW_BYTES < growth {
-            self.last_rest = (2 * self.last_rest + 1).min((self.bytes / BYTES_A_TASK) as u32);
-            self.rests_until = (self.bytes + growth, self.last_rest);
+            self.last_rest = (2 * self.last_rest + 1).min((hot / BYTES_A_TASK) as u32);
+            self.rests_until = (hot + growth, self.last_rest);
         } else {
             self.last_rest = 0;
         }

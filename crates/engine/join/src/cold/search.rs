@@ -6,6 +6,8 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use smallvec::SmallVec;
+
 use super::block::PackedBlock;
 use super::directory::Slots;
 use super::file::piece_at_hand;
@@ -20,6 +22,9 @@ const UNITS_A_READ: usize = 128;
 const SEARCHES_A_READ: usize = 32;
 /// The disk is asked for at most this many blocks ahead.
 const BLOCKS_AHEAD: usize = 256;
+
+/// Where some columns are in a key.
+type KeyPlaces = SmallVec<[usize; 4]>;
 
 /// A block of one of a table's segments.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -49,7 +54,7 @@ pub(crate) struct Match<'a> {
 
 impl Sought<'_> {
     /// Where each of some columns is in a key, if all are there.
-    pub(super) fn places(&self, columns: &[usize]) -> Option<Vec<usize>> {
+    pub(super) fn places(&self, columns: &[usize]) -> Option<KeyPlaces> {
         Option::from_iter(columns.iter().map(|it| self.columns.binary_search(it).ok()))
     }
 
@@ -58,7 +63,7 @@ impl Sought<'_> {
     }
 
     /// The order to search, and where its first columns are in a key.
-    pub(super) fn order(&self, layout: &Layout) -> (usize, Vec<usize>) {
+    pub(super) fn order(&self, layout: &Layout) -> (usize, KeyPlaces) {
         let places = |order: usize| self.places(&layout.orders[order][..self.columns.len()]);
         let both = (layout.order_for(self.columns)).and_then(|it| Some((it, places(it)?)));
         both.expect("rows are sought only by columns that start an order")
@@ -96,8 +101,11 @@ impl Tier {
         sought: Sought<'_>,
         keys: &[(usize, Slots)],
     ) -> Vec<(Address, usize)> {
+        if keys.is_empty() {
+            return Vec::new();
+        }
         let (order, places) = sought.order(&self.layout);
-        let (mut blocks, mut prefix) = (Vec::new(), Vec::new());
+        let (mut blocks, mut prefix) = (Vec::new(), SmallVec::<[Word; 4]>::new());
         for &(key, slots) in keys {
             prefix.clear();
             prefix.extend(sought.words(key, &places));

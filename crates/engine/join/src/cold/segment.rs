@@ -129,12 +129,12 @@ impl Segment {
         (self.serial as u32, position)
     }
 
+    /// Without its file.
     pub(super) fn memory_bytes(&self) -> usize {
         size_of::<Self>()
             + self.copies.iter().map(SortedCopy::bytes).sum::<usize>()
             + size_of_val(&self.listings[..])
             + self.liveness.bytes()
             + size_of_val(&self.deadlines[..])
-            + self.file.memory_bytes()
     }
 }

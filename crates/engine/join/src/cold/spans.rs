@@ -135,7 +135,9 @@ impl Tier {
                 (value.flatten()).map_or(self.taken, |it| self.taken & it.slots_with(word(1)));
             (!slots.is_empty()).then_some((key, slots))
         };
-        (0..sought.len).filter_map(slots_for).collect()
+        let mut keys = Vec::with_capacity(sought.len);
+        keys.extend((0..sought.len).filter_map(slots_for));
+        keys
     }
 
     fn slots_starting_with(&self, order: usize, first: Word) -> Slots {

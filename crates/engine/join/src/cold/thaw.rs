@@ -76,10 +76,14 @@ impl Cell {
         };
         for (&row, key) in found.iter().zip(keys.chunks_exact(width)) {
             if row == NO_ROW || (may_be_left && is_vacant(row)) {
+                missed.reserve(keys.len() - missed.len());
                 missed.extend_from_slice(key);
             }
         }
         self.numbered_mut(table).usage.note_writes(found);
+        if missed.is_empty() {
+            return;
+        }
         let columns = Vec::from_iter(0..width);
         self.thaw_matching(table, &columns, &missed, missed.len() / width);
     }
@@ -106,6 +110,10 @@ impl Cell {
         );
         let mut keys = tier.slots_for(sought);
         self.narrow_by_spans(table, sought, &mut keys);
+        self.tier_mut(table).enter_wanted_listing();
+        if keys.is_empty() {
+            return;
+        }
         let tier = self.tier(table);
         // A key that has often thawed is dead in many segments, and live at most in the newest of them.
         let is_whole = columns.len() == tier.layout.keys;
@@ -127,7 +135,6 @@ impl Cell {
             keys.retain(|(key, slots)| !is_found[*key] && !slots.is_empty());
             at_once *= 4;
         }
-        self.tier_mut(table).enter_wanted_listing();
         self.thaw(table, found, |_| {});
     }
 

@@ -14,11 +14,13 @@ use super::layout::Layout;
 use super::search::Sought;
 use super::segment::Segment;
 use super::spans::Spans;
-use crate::storage::{PAGE_ROWS, STRIDE};
+use crate::storage::PAGE_ROWS;
 use crate::word::Word;
 
 /// A long listing leaves its directory if it has ruled out no key in this many rounds of freezing.
 const ROUNDS_A_REVIEW: usize = 8;
+/// So many keys are looked up together.
+const AT_ONCE: usize = 64;
 
 pub(crate) struct Tier {
     pub layout: Arc<Layout>,
@@ -185,19 +187,17 @@ impl Tier {
 
     /// The keys that some segment may have, in ascending order, each with the slots of those segments.
     pub(super) fn slots_for(&self, sought: Sought<'_>) -> Vec<(usize, Slots)> {
-        let useful = self.guides.iter().filter(|it| !it.covered.is_empty());
-        let places = |guide: &Guide| sought.places(&self.layout.listed[guide.set]);
-        let guides = Vec::from_iter(useful.filter_map(|it| Some((it, places(it)?))));
-        let mut found = Vec::new();
-        for stride in self.within_spans(sought).chunks(STRIDE) {
-            let mut keys = stride.to_vec();
-            for (guide, places) in &guides {
-                let hash = |(key, _): &(usize, Slots)| self.layout.hash(sought.words(*key, places));
-                guide.narrow(&Vec::from_iter(keys.iter().map(hash)), &mut keys);
+        let mut keys = self.within_spans(sought);
+        for guide in self.guides.iter().filter(|it| !it.covered.is_empty()) {
+            if keys.is_empty() {
+                break;
+            } else if let Some(places) = sought.places(&self.layout.listed[guide.set]) {
+                guide.narrow(&mut keys, |key| {
+                    self.layout.hash(sought.words(key, &places))
+                });
             }
-            found.extend(keys);
         }
-        found
+        keys
     }
 
     pub(super) fn segments_in(&self, slots: Slots) -> impl Iterator<Item = usize> {
@@ -266,12 +266,10 @@ impl Tier {
         (self.segments.iter().map(|it| it.liveness.live as usize)).sum()
     }
 
+    /// Without its segments.
     pub(super) fn bytes(&self) -> usize {
         let directories = self.guides.iter().map(|it| it.directory.bytes());
-        (self.segments.iter().map(Segment::memory_bytes))
-            .chain(directories)
-            .chain([self.spans.bytes()])
-            .sum()
+        directories.sum::<usize>() + self.spans.bytes()
     }
 }
 
@@ -285,14 +283,18 @@ impl Guide {
         self.written.insert(slot);
     }
 
-    /// Rules out slots for keys that have these hashes, and drops the keys that are left with none.
-    fn narrow(&self, hashes: &[u32], keys: &mut Vec<(usize, Slots)>) {
-        let (mut found, mut uses) = (self.directory.find(hashes).into_iter(), self.uses());
-        keys.retain_mut(|(_, slots)| {
-            let ruled_out = *slots & self.covered & !found.next().unwrap_or_default();
-            (uses.0, *slots) = (uses.0 | ruled_out, *slots & !ruled_out);
-            !slots.is_empty()
-        });
-        uses.1 += hashes.len() - keys.len();
+    /// Rules out slots for some keys, given their hashes, and drops the keys that are left with none.
+    fn narrow(&self, keys: &mut Vec<(usize, Slots)>, hash_of: impl Fn(usize) -> u32) {
+        let (hashes, before, mut uses) = (&mut [0; AT_ONCE], keys.len(), self.uses());
+        for keys in keys.chunks_mut(AT_ONCE) {
+            (hashes.iter_mut().zip(&*keys)).for_each(|(hash, (key, _))| *hash = hash_of(*key));
+            let found = self.directory.find(&hashes[..keys.len()]);
+            for ((_, slots), found) in keys.iter_mut().zip(found) {
+                let ruled_out = *slots & self.covered & !found;
+                (uses.0, *slots) = (uses.0 | ruled_out, *slots & !ruled_out);
+            }
+        }
+        keys.retain(|(_, slots)| !slots.is_empty());
+        uses.1 += before - keys.len();
     }
 }

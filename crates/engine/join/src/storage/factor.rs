@@ -58,7 +58,12 @@ impl VersionMark {
     /// Whether a row, as it was at a later version, has changed since this one.
     #[inline]
     pub fn predates(&self, number: u32, row: Row<'_>) -> bool {
-        (number >= self.rows) | (stamp(row) > self.records)
+        self.predates_stamp(number, stamp(row))
+    }
+
+    #[inline]
+    pub fn predates_stamp(&self, number: u32, stamp: u64) -> bool {
+        (number >= self.rows) | (stamp > self.records)
     }
 }
 
@@ -212,6 +217,10 @@ impl Factor {
         let batches = (self.table.rows.batches()).chain(kept.map(|kept| kept.copies.rows.batch()));
         let copies = (self.undo.start()..self.undo.end()).map(|at| self.undo.get(at).1.words);
         (batches.flat_map(|batch| batch.words.chunks_exact(batch.width.words))).chain(copies)
+    }
+
+    pub fn stamp_of(&self, number: u32) -> u64 {
+        stamp(self.table.rows.get(number))
     }
 
     /// The size of a row, with its stamp.

@@ -351,6 +351,66 @@ fn a_cell_that_may_freeze_no_more_still_frees_its_sparse_segments() {
 }
 
 #[test]
+fn keys_that_only_rise_read_no_block_and_keep_under_a_byte_for_each_frozen_row() {
+    let (disk, select) = (Disk::default(), "SELECT a, COUNT(*) FROM s0 GROUP BY a");
+    let mut cell = Cell::new(Program::new(draw::view(select)));
+    cell.use_shelf(Arc::new(disk.clone()));
+    let (program, rng) = (cell.program().clone(), &mut StdRng::seed_from_u64(0));
+    let (stream, mut version) = (&program.view().aliases[0].stream, 0);
+    let mut sizes = Vec::new();
+    for first in (0..10).map(|round| round * TASKS) {
+        let records = Vec::from_iter((first..first + TASKS).map(|key| {
+            let mut record = draw::record(rng, stream, 2);
+            record[0] = Value::Int(key);
+            record
+        }));
+        let reads = disk.reads.load(Relaxed);
+        cell.insert(&program.project(0, &[draw::batch(stream, &records)]));
+        assert_eq!(disk.reads.load(Relaxed), reads);
+        cell.begin_freezing(1.0);
+        cell.freeze(usize::MAX);
+        for _ in 0..50 {
+            version += 1;
+            cell.seal(version);
+            cell.retain(version, &[]);
+        }
+        sizes.push((cell.hot_bytes(), cell.frozen_size().rows));
+    }
+    let (bytes, rows) = (sizes[9].0 - sizes[1].0, sizes[9].1 - sizes[1].1);
+    assert!(bytes < rows, "{sizes:?}");
+}
+
+#[test]
+fn a_steady_feed_freezes_a_few_rows_at_each_version_and_stays_within_its_allowance() {
+    const TASKS_A_VERSION: i64 = 20;
+    let mut cell = Cell::new(Program::new(draw::view(SELECT)));
+    let (mut freezer, mut most_frozen) = (skewproof_join::Freezer::default(), 0);
+    let allowance = skewproof_join::Allowance {
+        bytes: 8 << 20,
+        shelf: Arc::new(MemoryShelf),
+    };
+    for version in 0..5000 {
+        let first = version as i64 * TASKS_A_VERSION;
+        (0..4).for_each(|alias| cell.insert(&inputs(&cell, alias, first..first + TASKS_A_VERSION)));
+        let before = cell.frozen_size().rows;
+        freezer.end_task(&mut cell, Some(allowance.clone()));
+        most_frozen = most_frozen.max(cell.frozen_size().rows.saturating_sub(before));
+        assert!(cell.hot_bytes() < allowance.bytes);
+        cell.seal(version);
+        cell.retain(version, &[]);
+    }
+    assert!(
+        cell.frozen_size().rows > 150_000,
+        "{:?}",
+        cell.frozen_size()
+    );
+    assert!(
+        most_frozen < 2500,
+        "{most_frozen} rows froze at one version"
+    );
+}
+
+#[test]
 fn an_event_of_a_key_with_many_frozen_rows_thaws_only_a_few_at_a_time() {
     // The first is a star, and the second is searched.
     for keys in ["u.b", "u.b, j.c"] {
