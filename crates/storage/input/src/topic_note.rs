@@ -76,6 +76,20 @@ pub enum TopicNote {
     FirstDeletion,
     /// One more than the latest timestamp among the deletions that a table has applied.
     LatestDeletion,
+    /// The topic has been seen to be compacted. Its value means nothing.
+    WasCompacted,
+    /// When Debezium's latest snapshot began, in milliseconds since 1970.
+    SnapshotBegan,
+    /// When the latest that has ended did so.
+    SnapshotEnded,
+    /// No snapshot that began by this time is to be compared with the table.
+    SnapshotsSettled,
+    /// A snapshot has come from the source table whose names have this checksum. Its value means nothing.
+    SnapshotOf(u32),
+    /// The `Position` after the last hole that may hide a table's deletion.
+    Hole,
+    /// The last `Hole` for which the table has been compared with its topic.
+    HoleSettled,
 }
 
 impl Producer {
