@@ -6,8 +6,6 @@ Testers (models) found each on real processes. No cure has been tried but where 
 |---|---|---|
 | `recoveries_kill_each_other` | A worker that restores cells holds 300 to 400 MiB beyond its `state_bytes`. Each kill moves cells to the others, and restarts a resync. [Repeated loads](bug-repeated-loads.md) were only a part. | One gate for all builds, with a budget on each worker. Count a build's buffers. |
 | `recovery_ends_workers` | `Resync` holds a surviving cell's whole share of a table in a `Netting`. | Compare by ranges of keys, or resync from the version of the interruption. |
-| `behind_once_rows_freeze` | Not profiled. | |
-| `ascending_keys_fill_memory` | A segment knows only each block's first key, so a key above them all is sought in the last block. Those searches have every segment's listing entered in the directory. | Keep each segment's last key. |
 | `second_copy_on_full_disk` | A segment leaves memory only for the disk or a checkpoint, and only first copies are saved. | Drop a second copy whose segments the disk refuses. |
 | `laggards_pile_cells_on_one_worker` | A worker that was left behind gets no first copies either, whatever the others' memory. [A stopped worker's cells now wait for it](bug-restart-rebuilds-views.md), which may hide this. | Bar it only while the others have room. |
 | `two_copies_wait_for_a_table` | A table has one copy, and its lost cell interrupts both copies of its reader. | Let sources inherit `replicas`, as they do priority. |
