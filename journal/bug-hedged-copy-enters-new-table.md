@@ -14,8 +14,13 @@ An id in each batch would be exact, but would protect no program that exists. Ha
 
 The first form of this fix made things worse, as a second tester (a model) showed. It closed the channel with bytes unread, so the kernel reset the connection, and the producer lost the answers for batches that were saved. It sent them again, into the new stream: 55 to 132 records counted twice in twelve rotations, where none had before. A gateway now reads and discards until the producer closes.
 
-**What is left.** With several gateways, a batch that is hedged just as its stream is rotated can be saved in the old stream by one and in the new by another, as on 7deaab8c. A request, or a channel's opening, that is delayed on its way to the gateway's machine cannot be told from a new one. Nor can one that is delayed for under a second, or records for a stream that was created after the pause began or the channel was opened, and rotated before this gateway had read any.
+That left two holes. A gateway that had not met the stream before its pause had nothing to compare, so the control state now remembers the last 256 names that streams have left.
+And with several gateways, or a pause of under a second, a batch could still be saved in the old stream by one copy and in the new by another. No gateway can tell such a copy from a producer that has started again.
+So batches now [name their relation](fences.md#copies-of-a-batch) after all.
 
-**The test.** [`test_hedged_copies.py`](../tests/ingest/test_hedged_copies.py), which fails on 7deaab8c.
+**What is left.** A batch that names no relation has only the first fix. Those are the batches of programs that speak HTTP themselves and leave `relation` out, and those that a producer sends before its first answer.
+Once the old relation has been dropped, only its router's memory has its numbers, for the last 32 such relations. If that router is lost just then, a batch that is sent again enters the new one.
 
-**The cost.** Opening a numbered channel takes a marker. A producer must open its channel again after a rotation, as the Rust producer does by itself.
+**The test.** [`test_hedged_copies.py`](../tests/ingest/test_hedged_copies.py), which fails on 7deaab8c, and [`test_rotation.py`](../tests/ingest/test_rotation.py). Its tests of `relation`, and that of the stream that a gateway has not met, were seen to fail without their fixes.
+
+**The cost.** Opening a numbered channel takes a marker. After a rotation, a batch of each producer takes one more round trip.

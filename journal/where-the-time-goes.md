@@ -107,7 +107,7 @@ The last three ran on the noisiest VMs, and the benchmark's own had up to 43% st
 
 Cuts are 50 ms apart, so halving that could gain 12 ms, for [more CPU time](cost-of-a-version.md). We did not try it here. The rest needs new mechanisms:
 
-1. **Three trips through Kafka**, one after another, for the marker, the entry and the cut. Each takes about 15 ms, where the hardware needs 7. If routers checked an entry's names instead, the first would go.
+1. **Three trips through Kafka**, one after another, for the marker, the entry and the cut. Each takes about 15 ms, where the hardware needs 7. [Fences](fences.md) have since taken the first out.
 2. **A version needs every machine.** With 30 of these VMs, one is nearly always short of cores. Only [second copies](replicas.md) of cells, and dashboards that leave a slow gateway, avoid that.
 3. **The second round of `task_peaks`**, which is a third of its time after the cut, and 70% of its slow versions.
 

@@ -40,9 +40,19 @@ class Rejected(Error):
         self.status, self.row, self.column = status, row, column
 
 
+class PassedOn(Rejected):
+    """The records are not saved, and their name has passed to the relation with this id."""
+
+    def __init__(self, error: str, relation: int) -> None:
+        super().__init__(409, error)
+        self.relation = relation
+
+
 def rejection(status: int, body: bytes) -> Rejected:
     try:
         said = json.loads(body)
+        if status == 409:
+            return PassedOn(said["error"], said["relation"])
         return Rejected(status, said["error"], said.get("row"), said.get("column"))
     except (ValueError, KeyError, TypeError):
         return Rejected(status, f"{status}: {body[:200]!r}")

@@ -14,7 +14,7 @@ import weakref
 from urllib.parse import quote, urlencode
 
 from skewproof.bodies import STAND_IN, Batch, Records, Taken
-from skewproof.gateways import Gateways, Rejected
+from skewproof.gateways import Gateways, PassedOn, Rejected
 
 
 @dataclasses.dataclass(frozen=True)
@@ -42,6 +42,8 @@ class Producer:
         self._unused_from = sequence
         # A Decimal is sent as a number, but in these fields, whose columns a gateway has said hold text.
         self._text_fields: set[str] = set()
+        # Every copy of the batch with this first number names that relation, so that none counts in its successor too.
+        self._relation: dict[int, int | str] = {}
         self._turn = threading.RLock()
         PRODUCERS.add(self)
 
@@ -94,6 +96,7 @@ class Producer:
         self._gateways.forget()
         if not self._is_named:
             self.name, self.sequence, self._unused_from = new_name(), 0, 0
+            self._relation = {}
             self._pending.clear()
             self._interrupted.clear()
 
@@ -116,6 +119,9 @@ class Producer:
             batch.quote_decimals(self._text_fields)
             try:
                 duplicates += self._post(batch, visible and len(self._pending) == 1)
+            except PassedOn as error:
+                self._relation = {self.sequence: error.relation}
+                continue
             except Rejected as error:
                 if error.status == 413 and len(batch) > 1:
                     self._pending = collections.deque(batch.split(2) + list(self._pending)[1:])
@@ -148,15 +154,18 @@ class Producer:
         if trial := batch.trial():
             self._try(trial)
         options = {"producer": self.name, "sequence": self.sequence, **self._options, **({"wait": "visible"} if visible else {})}
+        if relation := self._relation.get(self.sequence):
+            options["relation"] = relation
         unused_from, unanswered = self._unused_from, self._gateways.unanswered
         self._unused_from = max(unused_from, self.sequence + len(batch))
         try:
-            _, said = self._gateways.request(self._path + urlencode(options), *batch.encode())
+            answer, said = self._gateways.request(self._path + urlencode(options), *batch.encode())
         except BaseException as error:
             if isinstance(error, Rejected) and self._gateways.unanswered == unanswered:
                 self._unused_from = unused_from
             self.close()
             raise
+        self._relation = {self.sequence + len(batch): answer.getheader("Skewproof-Relation", "")}
         return int(json.loads(said).get("duplicates", 0))
 
 

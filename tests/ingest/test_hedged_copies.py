@@ -15,19 +15,12 @@ BODY = ndjson([{"n": 1}])
 ROTATE = "ALTER STREAM {0} RENAME TO {0}_old; CREATE STREAM {0} (n INT)"
 
 
-@pytest.fixture(scope="module", autouse=True)
-def streams(cluster: Cluster) -> None:
-    """The second gateway has met them all before its first pause."""
-    for name in ("carried", "channel", "request"):
-        cluster.sql(f"CREATE STREAM {name} (n INT)", gateway=1)
-    cluster.produce("request", "earlier", 0, b"", gateway=1)
-
-
 def connect(cluster: Cluster) -> HTTPConnection:
     return HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
 
 
 def test_a_numbered_channel_ends_once_a_name_has_passed_on(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM carried (n INT)", gateway=1)
     with closing(Channel(connect(cluster), "producer=p")) as channel:
         channel.send(labelled("carried", 0, BODY))
         assert channel.statuses(1) == [200]
@@ -50,6 +43,8 @@ def test_a_numbered_channel_ends_once_a_name_has_passed_on(cluster: Cluster) -> 
 
 @pytest.mark.parametrize("way", ["channel", "request"])
 def test_what_came_while_a_gateway_was_paused_stays_out_of_a_new_stream(cluster: Cluster, way: str) -> None:
+    cluster.sql(f"CREATE STREAM {way} (n INT)", gateway=1)
+    cluster.produce(way, "earlier", 0, BODY, gateway=1)
     cluster.kill("gateway-1", signal.SIGSTOP)
     with closing(connect(cluster)) as connection:
         try:
@@ -65,4 +60,19 @@ def test_what_came_while_a_gateway_was_paused_stays_out_of_a_new_stream(cluster:
         finally:
             cluster.kill("gateway-1", signal.SIGCONT)
         assert (channel.statuses(1)[0] if way == "channel" else connection.getresponse().status) == 503
-    assert cluster.sql(f"SELECT (SELECT count(*) FROM {way}_old), (SELECT count(*) FROM {way})") == [(1, 0)]
+    assert cluster.sql(f"SELECT (SELECT count(*) FROM {way}_old), (SELECT count(*) FROM {way})") == [(2, 0)]
+
+
+def test_the_same_holds_for_a_stream_that_the_paused_gateway_has_not_met(cluster: Cluster) -> None:
+    cluster.kill("gateway-1", signal.SIGSTOP)
+    with closing(connect(cluster)) as connection:
+        try:
+            cluster.sql("CREATE STREAM unmet (n INT)")
+            connection.request("POST", "/v1/streams/unmet/records?producer=p&sequence=0", BODY, {"Content-Type": NDJSON})
+            cluster.produce("unmet", "p", 0, BODY)
+            time.sleep(1.5)
+            cluster.sql(ROTATE.format("unmet"))
+        finally:
+            cluster.kill("gateway-1", signal.SIGCONT)
+        assert connection.getresponse().status == 503
+    assert cluster.sql("SELECT (SELECT count(*) FROM unmet_old), (SELECT count(*) FROM unmet)") == [(1, 0)]

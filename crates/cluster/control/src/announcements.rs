@@ -31,6 +31,9 @@ pub struct Announcement {
     pub defines: bool,
     /// The ids of the streams and tables that are dropped, renamed or altered.
     pub altered: BTreeSet<u64>,
+    /// Those of them that get a [fence](crate::Fences).
+    #[serde(default)]
+    pub fenced: BTreeSet<u64>,
 }
 
 /// An announcement that is open.
@@ -40,6 +43,9 @@ pub struct Announced {
     pub number: u64,
     /// When it was logged, by [`ControlState::clock_micros`].
     pub at_micros: i64,
+    /// The epoch of its fences.
+    #[serde(default)]
+    pub epoch: u64,
     /// What it says.
     pub what: Arc<Announcement>,
 }
@@ -69,10 +75,14 @@ impl ControlState {
     }
 
     pub(crate) fn announce(&mut self, what: Announcement) {
+        if !what.fenced.is_empty() {
+            self.binding = self.mark;
+        }
         self.announcements.last_number += 1;
         self.announcements.open.push(Announced {
             number: self.announcements.last_number,
             at_micros: self.clock_micros,
+            epoch: self.fences.raise(&what.fenced),
             what: Arc::new(what),
         });
     }

@@ -71,6 +71,8 @@ impl ControlState {
         (state.binding, state.cluster) = (state.mark, state.mark.checksum);
         (state.leader, state.witnesses, state.holds, state.messages) = Default::default();
         (state.past_leaders, state.logged_filters, state.unfinished) = Default::default();
+        // The backup's input ends before these.
+        state.commits.fences.clear();
         let partitions = 0..self.input_partitions().unwrap_or(0);
         state.input_starts = partitions.map(|it| self.retention.first_kept(it)).collect();
         for name in self.catalog.sinks.keys() {

@@ -97,12 +97,15 @@ pub struct Commits {
     /// The stages whose deadlines have been moved, and have yet to pass.
     #[serde(default)]
     renewed: Vec<(StageId, i64)>,
+    /// The [fences](crate::Definitions::fences) that no cut holds. Readers wait for each as for a stage.
+    #[serde(default)]
+    pub(crate) fences: Vec<StageId>,
 }
 
 impl Commits {
     /// Whether there are none.
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.entering.is_empty() && self.alone.is_empty()
+        self.stages().next().is_none()
     }
 
     /// Whether one of them has this stage.
@@ -110,10 +113,15 @@ impl Commits {
         self.stages().any(|it| it == stage)
     }
 
-    /// The stages of all of them.
+    /// The stages of all of them, and their fences.
     pub fn stages(&self) -> impl Iterator<Item = &StageId> {
         let joint = (self.waiting.iter().chain(&self.entering)).flat_map(|it| &it.stages);
-        joint.chain(&self.alone)
+        joint.chain(&self.alone).chain(&self.fences)
+    }
+
+    /// The fences that no cut holds.
+    pub fn fences(&self) -> &[StageId] {
+        &self.fences
     }
 
     /// The stages that may end now, each by itself.
@@ -159,7 +167,8 @@ impl Commits {
         unseen.any(|it| reads.streams.contains(&it))
     }
 
-    pub(crate) fn note_cut(&mut self, now_micros: i64) {
+    pub(crate) fn note_cut(&mut self, cut: &Cut, now_micros: i64) {
+        (self.fences).retain(|it| it.id >= cut.position(it.partition).offset);
         self.renewed.retain(|it| it.1 >= now_micros);
         if self.entering.is_empty() {
             self.entering = std::mem::take(&mut self.waiting);

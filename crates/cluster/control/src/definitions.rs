@@ -34,6 +34,9 @@ pub struct Definitions {
     /// The number of the [announcement](crate::Announced) that must still be open. Format 27 had none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub announcement: Option<u64>,
+    /// Where the [fences](crate::Fences) of that announcement are. Each has an offset in place of a stage's id.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub fences: Vec<crate::StageId>,
 }
 
 /// All that one statement does.
@@ -80,6 +83,7 @@ impl ControlState {
             turn,
             commits,
             announcement,
+            fences,
         } = definitions;
         if announcement.is_some_and(|it| !self.announcements.close(it)) {
             return Err(SqlError::new(crate::VOID, "the announcement is void"));
@@ -94,6 +98,9 @@ impl ControlState {
             answer?;
         }
         commits.into_iter().for_each(|it| self.commit(it, last_id));
+        let is_uncut = |it: &crate::StageId| it.id >= self.newest_position(it.partition).offset;
+        let fences = Vec::from_iter(fences.into_iter().filter(is_uncut));
+        self.commits.fences.extend(fences);
         Ok(())
     }
 
@@ -102,6 +109,9 @@ impl ControlState {
         let mut next = self.clone();
         (definitions.into_iter()).try_for_each(|it| next.change_catalog(it))?;
         next.review_sinks();
+        if !self.catalog.streams.ptr_eq(&next.catalog.streams) {
+            (next.fences).note_left(&self.catalog, &next.catalog, next.catalog_epoch);
+        }
         let is_sound = next.sharing.is_sound(&next.layout) && next.layout.is_sound(&self.layout);
         is_sound.then_some(next).ok_or_else(inconsistent)
     }

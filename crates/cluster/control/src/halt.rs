@@ -125,6 +125,7 @@ impl ControlState {
         if skipped > 0 && self.catalog.seed.is_some() && halt.liftable().any(|it| it == report) {
             Arc::make_mut(&mut self.catalog).last_id += skipped;
             self.catalog_epoch += 1;
+            self.fences.skip(skipped);
         }
         self.halted = halt.without(report);
     }

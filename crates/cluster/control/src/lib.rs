@@ -32,6 +32,7 @@ mod deployments;
 mod derived;
 mod entry;
 mod eras;
+mod fences;
 mod format;
 mod halt;
 mod holding;
@@ -87,6 +88,7 @@ pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
 };
 pub use eras::Eras;
+pub use fences::Fences;
 pub use format::{Format, STORED, StoredFormat, Unreadable, none_if_absent};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
 pub use holding::Start;

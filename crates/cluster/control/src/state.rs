@@ -99,6 +99,9 @@ pub struct ControlState {
     /// The commits and definitions that are about to be decided.
     #[serde(default)]
     pub(crate) announcements: crate::announcements::Announcements,
+    /// The fences that those have put into the input.
+    #[serde(default)]
+    pub fences: crate::Fences,
     /// Who has created which views.
     pub owners: Arc<Owners>,
     /// Which views are read from shared views.
@@ -504,7 +507,7 @@ impl ControlState {
     }
 
     fn cut(&mut self, mut cut: Cut) {
-        self.commits.note_cut(self.clock_micros);
+        self.commits.note_cut(&cut, self.clock_micros);
         self.announcements.close_lapsed(self.clock_micros);
         cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);

@@ -156,6 +156,7 @@ impl PartitionState {
     /// Frees what it holds for a stream that has been dropped.
     pub fn forget(&mut self, stream: u64) {
         self.seen.forget(stream);
+        self.claims.forget(stream);
         self.high_water.forget(stream);
         self.input_bytes.remove(&stream);
         self.dated_ahead.forget(stream);

@@ -9,13 +9,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Definition, OUTDATED, Owner, Turn, timing};
+use skewproof_control::{Announcement, ControlState, Definition, OUTDATED, Owner, Turn, timing};
 use skewproof_query::{Catalog, SqlError};
 use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::sync::{Mutex, MutexGuard, Notify};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::deciding::{Records, Share};
+use crate::fences::fenced_streams;
 use crate::{Client, Submission, unavailable};
 
 /// For at most this long, a batch waits for the owners who were queuing when it was opened.
@@ -158,8 +159,12 @@ impl Client {
                 gateway: self.0.endpoint.node().name.clone(),
                 micros: length.min(timing::LONGEST_TURN).as_micros() as i64,
             });
-            let altered = altered_streams(&batch.base, &batch.state.catalog);
-            let answer = self.decide(batch.shares, altered, turn).await;
+            let alterations = Announcement {
+                altered: altered_streams(&batch.base, &batch.state.catalog),
+                fenced: fenced_streams(&batch.base, &batch.state.catalog),
+                ..Announcement::default()
+            };
+            let answer = self.decide(batch.shares, alterations, turn).await;
             has_lost = answer.is_err_and(|it| it.code == OUTDATED);
         }
     }

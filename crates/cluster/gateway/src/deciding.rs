@@ -1,16 +1,16 @@
 //! Logs the entry that decides some statements' definitions and staged records. Nothing else commits either.
 //!
-//! It announces them, reads that back, and leaves out each statement whose client has since been answered or
+//! It announces them, reads that back, raises their fences, and leaves out each statement whose client has since been answered or
 //! has hung up. `announcements.rs` in `control` says why that lets a client learn the outcome by looking, and
 //! `outcomes.rs` has the readers' side.
 //!
 //! Definitions come in the batches of `batches.rs`. Commits that have only records have batches of their own,
 //! so that they wait for no compiler.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
+use futures::future::OptionFuture;
 use skewproof_control::{
     Announcement, Answer, Command, Commit, ControlState, Definition, Definitions, OUTDATED, Turn,
     VOID,
@@ -112,15 +112,15 @@ impl Client {
         let mut shares = Vec::new();
         while queue.recv_many(&mut shares, MAX_COMMITS).await > 0 {
             // Each has had its answer.
-            let _ = (self.decide(std::mem::take(&mut shares), BTreeSet::new(), None)).await;
+            let _ = (self.decide(std::mem::take(&mut shares), Announcement::default(), None)).await;
         }
     }
 
-    /// Answers each of `shares`, whose definitions change the `altered` streams. Returns the log's answer.
+    /// Answers each of `shares`, whose definitions make these `alterations`. Returns the log's answer.
     pub(crate) async fn decide(
         &self,
         shares: Vec<Share>,
-        altered: BTreeSet<u64>,
+        alterations: Announcement,
         turn: Option<Turn>,
     ) -> Answer {
         let (id, records) = (
@@ -131,7 +131,7 @@ impl Client {
             id,
             written: (records.flat_map(|it| &it.commit.stages).map(|it| it.stream)).collect(),
             defines: shares.iter().any(|it| !it.definitions.is_empty()),
-            altered,
+            ..alterations
         };
         if self.command(Command::Announce(announcement)).await.is_err() {
             let silent = Err(unavailable("the control log does not answer"));
@@ -139,12 +139,13 @@ impl Client {
             return silent;
         }
         let state = self.0.control.state();
-        let number =
-            (state.announced().iter()).find_map(|it| (it.what.id == id).then_some(it.number));
-        let (mut kept, left_out) = sift(shares, &state);
+        let announced = state.announced().iter().find(|it| it.what.id == id);
+        let number = announced.map(|it| it.number);
+        let fences = OptionFuture::from(announced.map(|it| self.raise_fences(it))).await;
+        let (mut kept, left_out) = sift(shares, &self.0.control.state());
         let has_effect = |it: &Share| !it.definitions.is_empty() || it.records.is_some();
-        let answer = match number {
-            Some(_) if kept.iter().any(has_effect) => {
+        let answer = match number.zip(fences) {
+            Some((_, Ok(fences))) if kept.iter().any(has_effect) => {
                 kept.iter().for_each(|it| it.set_may_be_committed(true));
                 let statements = kept.iter_mut().flat_map(|it| it.definitions.drain(..));
                 let definitions = Definitions {
@@ -156,13 +157,14 @@ impl Client {
                     .collect(),
                     turn,
                     announcement: number,
+                    fences,
                 };
                 self.command(Command::Define(definitions)).await
             }
-            Some(number) => {
+            Some((number, fences)) => {
                 // If this fails, a reader does it.
                 let _ = self.command(Command::Void(vec![number])).await;
-                Err(outdated())
+                fences.and(Err(outdated()))
             }
             None => Err(SqlError::new(VOID, "the announcement is void")),
         };

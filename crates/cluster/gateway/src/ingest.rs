@@ -23,10 +23,8 @@ fn dropped() -> Refusal {
 /// Records that have been handed to the log, and must not be acknowledged before [`Client::settle`].
 pub struct Submitted {
     pub(crate) stream: u64,
-    count: u64,
+    pub(crate) count: u64,
     pub(crate) saving: Saving,
-    /// Whether their stream is known to have existed after they came.
-    is_confirmed: bool,
 }
 
 /// Records in the form in which they wait for the log. Making it soon after they are decoded finds them in the cache.
@@ -125,7 +123,7 @@ impl Client {
             .await
     }
 
-    /// Refuses at once records that would now be refused anyway, so that overload costs no marker.
+    /// Refuses at once records that would now be refused anyway, so that overload costs no more work.
     pub fn check_room(&self, stream: &Stream, posted: &Posted, via: Via) -> Result<(), Refusal> {
         let state = self.0.control.state();
         halted(&state).map_err(|error| Refusal::Unknown(error.message))?;
@@ -138,49 +136,6 @@ impl Client {
         );
         (why.map(Refusal::Overloaded).map_or(Ok(()), Err))
             .inspect_err(|refusal| self.count_records(posted.request.count(), Some(refusal)))
-    }
-
-    /// Waits, for `count` records that have come, until this gateway knows every definition that has been
-    /// committed. Records that name their stream and columns must not be appended before that: the names
-    /// may have passed to others, and nothing takes back an append.
-    pub async fn confirm_names(&self, count: u64) -> Result<(), Refusal> {
-        (self.confirm_names_since(Instant::now()).await.map(drop))
-            .inspect_err(|refusal| self.count_records(count, Some(refusal)))
-    }
-
-    /// The same for records that had come by `since`. Those that came before the moment that it returns are
-    /// confirmed too. If it fails, the caller must [count](Self::count_records) them.
-    pub async fn confirm_names_since(&self, since: Instant) -> Result<Instant, Refusal> {
-        let marked = self.after_marker(Need::Records, since).await;
-        (marked.map(|(_, begun)| begun)).map_err(|it| Refusal::Unknown(it.message))
-    }
-
-    /// Like [`Self::submit`], for records whose stream was found after [`Self::confirm_names`]. Those that
-    /// come by a channel to a table where the last record wins do not overtake each other.
-    pub async fn submit_confirmed(&self, records: Posted, via: Via) -> Result<Submitted, Refusal> {
-        self.outlast_alterations(records.request.stream).await?;
-        let submitted = self.submit_together(vec![records], Deletions::OfAnyKeys, via);
-        Ok(Submitted {
-            is_confirmed: true,
-            ..submitted.await?
-        })
-    }
-
-    /// Waits for the announced definitions that alter `stream`, and fails if one has taken its name away.
-    async fn outlast_alterations(&self, stream: u64) -> Result<(), Refusal> {
-        let before = self.0.control.state();
-        let after = self.after_announcements(before.clone(), |it| it.altered.contains(&stream));
-        let after = after.await.map_err(|it| Refusal::Overloaded(it.message))?;
-        let name_in = |state: &ControlState| {
-            let own = state.catalog.streams().find(|it| it.id == stream);
-            own.map(|it| it.name.clone())
-        };
-        match Arc::ptr_eq(&before.catalog, &after.catalog) || name_in(&before) == name_in(&after) {
-            true => Ok(()),
-            false => Err(Refusal::Unknown(
-                "the stream was dropped or renamed meanwhile".into(),
-            )),
-        }
     }
 
     /// Every record passes here, so the log gets none that its readers could not take for its stream's.
@@ -246,7 +201,6 @@ impl Client {
             stream,
             count,
             saving: saving.inspect_err(|refusal| self.count_records(count, Some(refusal)))?,
-            is_confirmed: false,
         })
     }
 
@@ -256,21 +210,16 @@ impl Client {
     /// been meant for a new stream with the same name. Only a marker that is appended afterwards can
     /// show that: this gateway's clock would not notice if its machine had been suspended.
     pub async fn settle(&self, submitted: Vec<Submitted>) -> Vec<Result<Receipt, Refusal>> {
-        let marker =
-            async { Ok::<_, SqlError>(self.after_marker(Need::Records, Instant::now()).await?.0) };
+        let marker = self.after_marker(Need::Records, Instant::now());
         let mut marker = pin!(maybe_done(marker));
         let (mut outcomes, mut saved) = (Vec::with_capacity(submitted.len()), 0);
         for Submitted {
             stream,
             count,
             saving,
-            is_confirmed,
         } in submitted
         {
             let confirm = async {
-                if is_confirmed {
-                    return Ok(());
-                }
                 marker.as_mut().await;
                 match marker.as_mut().output_mut().expect("it has been awaited") {
                     Ok(state) if state.catalog.streams().any(|it| it.id == stream) => Ok(()),

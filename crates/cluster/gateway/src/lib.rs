@@ -32,6 +32,7 @@ mod duplicates;
 mod ends;
 mod errors;
 mod falls;
+mod fences;
 mod hedging;
 mod ingest;
 mod lag;
@@ -61,6 +62,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 pub use credit::Via;
+pub use fences::{Epoch, Named, Names};
 use futures::future::{BoxFuture, FutureExt};
 pub use ingest::{Posted, Submitted};
 pub use overload::Carried;
@@ -124,6 +126,8 @@ struct Shared {
     markers: MarkerQueue,
     /// The same for saved records. It may be the same queue.
     confirmations: MarkerQueue,
+    /// When the last marker that has served saved records was begun.
+    confirmed_until: Mutex<Option<Instant>>,
     /// Takes the commits that have only records, and are ready to be decided.
     undecided: mpsc::UnboundedSender<deciding::Share>,
     /// Takes the numbers of the announcements that statements have waited for long enough.
@@ -242,6 +246,7 @@ impl Client {
             backlog,
             markers,
             confirmations,
+            confirmed_until: Mutex::default(),
             newest: Mutex::new((0, Instant::now())),
             delivered: Mutex::new((0, Instant::now())),
             awaited_fall: falls::AwaitedFall::default(),
@@ -308,48 +313,63 @@ impl Client {
     /// The control state, at least as new as when this was called. No definition that had been given up by
     /// then takes effect later.
     async fn fresh_state(&self) -> Result<Arc<ControlState>, SqlError> {
-        let (state, _) = self.after_marker(Need::Read, Instant::now()).await?;
+        let state = self.after_marker(Need::Read, Instant::now()).await?;
         let state = self.after_announcements(state, |it| it.defines).await?;
         Ok(self.after_any_fall(state).await)
     }
 
-    /// The control state after a marker that was begun no earlier than `since`, and when it was begun.
+    /// The control state after a marker that was begun no earlier than `since`.
     async fn after_marker(
         &self,
         need: Need,
         since: Instant,
-    ) -> Result<(Arc<ControlState>, Instant), SqlError> {
+    ) -> Result<Arc<ControlState>, SqlError> {
         let queue = match need {
             Need::Read => &self.0.markers,
             Need::Records => &self.0.confirmations,
         };
         let marked = async {
-            let (answer, receiver) = oneshot::channel();
-            queue
-                .send(markers::Request {
+            if need == Need::Read || *lock(&self.0.confirmed_until) <= Some(since) {
+                let (answer, begun) = oneshot::channel();
+                let request = markers::Request {
                     need,
                     since,
                     answer,
-                })
-                .await
-                .ok()?;
-            let begun = receiver.await.ok()?;
-            // The log may have been shortened while this gateway was down.
-            let control = &self.0.control;
-            let is_usable =
-                |state: &ControlState| state.head() > 0 && control.is_log_confirmed(state);
-            let state = control.until(|state| is_usable(state) || state.halted.is_some());
-            Some((state.await, begun))
+                };
+                queue.send(request).await.ok()?;
+                let begun = begun.await.ok()?;
+                if need == Need::Records {
+                    *lock(&self.0.confirmed_until) = Some(begun);
+                }
+            }
+            let has_ended = |state: &ControlState| self.is_usable(state) || state.halted.is_some();
+            Some(self.0.control.until(has_ended).await)
         };
         halted(&self.0.control.state())?;
         let state = timeout(timing::LOG_DEADLINE, marked).await.ok().flatten();
-        let (state, begun) = state.ok_or_else(|| {
-            match self.0.control.is_log_confirmed(&self.0.control.state()) {
-                true => unavailable("the control log does not answer"),
-                false => unavailable(LOG_UNCONFIRMED),
-            }
-        })?;
-        halted(&state).map(|()| (state, begun))
+        let state = state.ok_or_else(|| self.why_unmarked())?;
+        halted(&state).map(|()| state)
+    }
+
+    /// The log may have been shortened while this gateway was down.
+    fn is_usable(&self, state: &ControlState) -> bool {
+        state.head() > 0 && self.0.control.is_log_confirmed(state)
+    }
+
+    fn why_unmarked(&self) -> SqlError {
+        match self.0.control.is_log_confirmed(&self.0.control.state()) {
+            true => unavailable("the control log does not answer"),
+            false => unavailable(LOG_UNCONFIRMED),
+        }
+    }
+
+    /// For an input entry that this gateway appends by itself.
+    fn stamp(&self) -> Stamp {
+        let now = self.0.endpoint.host().wall_micros();
+        Stamp {
+            id: self.0.endpoint.unique(),
+            time_micros: self.0.control.state().believable(now),
+        }
     }
 
     async fn command(&self, command: Command) -> Result<(), SqlError> {

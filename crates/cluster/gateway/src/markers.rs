@@ -14,7 +14,7 @@ use crate::MAX_WAITING;
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Need {
     Read,
-    /// Records whose names must be confirmed. Markers for these alone are spaced out.
+    /// Saved records whose names must be confirmed. Markers for these alone are spaced out.
     Records,
 }
 

@@ -205,6 +205,19 @@ pub enum Call {
     Records(u64, u64, Option<Box<crate::Scan>>),
     /// Any process to every coordinator, of which the leader answers: where does this node stand?
     Standing(Node),
+    /// Gateway to router: would all these records be discarded as repeats? It is told how many, or else 0.
+    Repeats {
+        /// The input partition.
+        partition: u32,
+        /// The router must have read this many of its entries.
+        read: u64,
+        /// Their stream's id.
+        stream: u64,
+        /// Whose numbers they have.
+        producer: skewproof_input::Producer,
+        /// Those numbers.
+        numbers: std::ops::Range<u64>,
+    },
 }
 
 /// What a gateway can ask a router about the input in one version.
@@ -246,7 +259,7 @@ pub enum Reply {
     Refused(String),
     /// The answer to [`Call::Rebuildable`]: why a build would be refused, if it would.
     Rebuildable(Result<(), String>),
-    /// The answer to [`Call::Duplicates`], or `None` if the router will never know.
+    /// The answer to [`Call::Duplicates`] or [`Call::Repeats`], or `None` if the router will never know.
     Duplicates(Option<u64>),
     /// The call failed for this reason, and would again.
     Impossible(String),

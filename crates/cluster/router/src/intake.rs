@@ -13,7 +13,7 @@ use futures::stream::{self, LocalBoxStream, StreamExt};
 use skewproof_control::{ControlState, Node, Subject, Version};
 use skewproof_follower::{ChecksummedEntry, Control, InputReader, PartitionState};
 use skewproof_log::Log;
-use skewproof_net::NodeReport;
+use skewproof_net::{Call, NodeReport, Reply};
 use skewproof_transfer::Blobs;
 
 use crate::filters::starting_point;
@@ -153,6 +153,35 @@ impl Intake {
             partition,
             state.checkpoints.newest_version(Subject::Partitions),
         );
+    }
+
+    /// Answers [`Call::Duplicates`] or [`Call::Repeats`], if the partition has been read far enough.
+    pub fn count_repeats(&self, call: Call) -> Option<Reply> {
+        let reader = |partition: u32, read: u64| {
+            (self.readers.get(&partition)).filter(|it| it.position().offset >= read)
+        };
+        Some(Reply::Duplicates(match call {
+            Call::Duplicates {
+                partition,
+                offset,
+                request,
+            } => reader(partition, offset.saturating_add(1))?
+                .discards
+                .of(request),
+            Call::Repeats {
+                partition,
+                read,
+                stream,
+                producer,
+                numbers,
+            } => {
+                let count = numbers.end.saturating_sub(numbers.start);
+                let mut filters = reader(partition, read)?.filters();
+                let are_held = filters.any(|it| it.holds(stream, &producer, numbers.clone()));
+                Some(count * u64::from(are_held))
+            }
+            _ => return None,
+        }))
     }
 
     /// Puts in `report` how far the partitions have been routed, or read.

@@ -575,20 +575,9 @@ impl Router {
             Incoming::Call(caller, Call::Rebuildable { view, offset }) => {
                 self.background.check_rebuildable(caller, view, offset);
             }
-            Incoming::Call(
-                caller,
-                Call::Duplicates {
-                    partition,
-                    offset,
-                    request,
-                },
-            ) => {
-                let reply = match self.intake.readers.get(&partition) {
-                    Some(reader) if reader.position().offset > offset => {
-                        Reply::Duplicates(reader.discards.of(request))
-                    }
-                    _ => Reply::Refused("this router has not read so far".into()),
-                };
+            Incoming::Call(caller, call @ (Call::Duplicates { .. } | Call::Repeats { .. })) => {
+                let refusal = || Reply::Refused("this router has not read so far".into());
+                let reply = self.intake.count_repeats(call).unwrap_or_else(refusal);
                 self.endpoint.reply(&caller, reply);
             }
             Incoming::Call(caller, Call::Retrace(errand, call)) => {

@@ -22,6 +22,8 @@ use crate::padding::Neglected;
 /// These bound one reader's part of a version. `intake.rs` bounds the bytes of all readers together.
 const MAX_UNCUT_RECORDS: usize = 256 << 10;
 const MAX_UNCUT_ENTRIES: usize = 1024;
+/// The numbers of this many streams that were fenced and then dropped are remembered.
+const MAX_ROTATED: usize = 32;
 
 /// One version's part of a partition.
 #[derive(Clone)]
@@ -64,6 +66,8 @@ pub struct PartitionReader {
     last_records: BTreeMap<u64, u64>,
     neglected: Neglected,
     pub discards: Discards,
+    /// The numbers of those streams, oldest first. A batch that is sent again may be among them.
+    rotated: VecDeque<Seen>,
 }
 
 /// An entry that has been read and is in no closed version.
@@ -99,6 +103,7 @@ impl PartitionReader {
             last_records: BTreeMap::new(),
             neglected: Neglected::default(),
             discards: Discards::default(),
+            rotated: VecDeque::new(),
         }
     }
 
@@ -141,6 +146,11 @@ impl PartitionReader {
     /// The state after all that has been read.
     pub fn newest(&self) -> &PartitionState {
         self.uncut.back().map_or(&self.closed, |entry| &entry.after)
+    }
+
+    /// The duplicate filter after all that has been read, and what is remembered of dropped streams.
+    pub fn filters(&self) -> impl Iterator<Item = &Seen> {
+        std::iter::once(&self.newest().seen).chain(&self.rotated)
     }
 
     pub fn last_records(&self) -> impl Iterator<Item = skewproof_net::LastRecords> {
@@ -244,6 +254,11 @@ impl PartitionReader {
         let is_due = |(head, _): &mut (Version, _)| *head < self.version;
         if let Some((_, catalog)) = self.pending_catalog.take_if(is_due) {
             for stream in catalog.dropped_among(self.closed.seen.streams()) {
+                if self.newest().claims.has_fence(stream) {
+                    self.rotated.push_back(self.newest().seen.only(stream));
+                    self.rotated
+                        .drain(..self.rotated.len().saturating_sub(MAX_ROTATED));
+                }
                 let uncut = self.uncut.iter_mut().map(|entry| &mut entry.after);
                 for state in uncut.chain([&mut self.closed]) {
                     state.forget(stream);

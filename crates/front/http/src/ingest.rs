@@ -1,11 +1,13 @@
 //! `POST /v1/streams/{stream}/records`: checks a request as a whole, saves it, then answers.
 //!
-//! Every answer from 400 to 499 is given before anything is handed to the log. The decoded records
-//! go to [`Client::save`], in the `client` crate's `ingest.rs`.
+//! After an answer from 400 to 499, nothing has entered any stream. The decoded records go to
+//! [`Client::submit_named`].
 
+mod binding;
 pub mod channel;
 mod names;
 pub mod samples;
+mod saving;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
@@ -32,6 +34,7 @@ use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use self::binding::Binding;
 use self::names::Awake;
 use crate::body::Bodies;
 use crate::decode::too_many_records;
@@ -39,6 +42,8 @@ use crate::{Decoder, EmptyRows, Format, Reading, Rejection, Unknown, guard};
 
 /// The reply's hint about which gateway a producer should use, so that entries are fewer and larger.
 const AFFINITY: HeaderName = HeaderName::from_static("skewproof-affinity");
+/// The id of the relation that has the request's name, for the `relation` of the producer's next ones.
+const RELATION: HeaderName = HeaderName::from_static("skewproof-relation");
 const MAX_PRODUCER_BYTES: usize = 256;
 /// Large bodies being decoded at once. Each may take several times its size meanwhile.
 const MAX_DECODERS: usize = 8;
@@ -83,6 +88,10 @@ struct Head {
 }
 
 impl Head {
+    fn relation(&self) -> Option<u64> {
+        self.parameters.as_ref().ok()?.relation
+    }
+
     /// A path leads through objects whose other fields are ignored.
     fn may_ignore_fields_of(&self, stream: &Stream) -> bool {
         (self.parameters.as_ref()).is_ok_and(|it| it.unknown == Some(Unknown::Ignore))
@@ -98,6 +107,8 @@ struct Parameters {
     /// Present exactly if `sequence` is.
     producer: Option<Arc<str>>,
     sequence: Option<u64>,
+    /// The id of the only relation that its numbered records may enter.
+    relation: Option<u64>,
     delimiter: Option<char>,
     unknown: Option<Unknown>,
     empty_rows: Option<EmptyRows>,
@@ -195,46 +206,43 @@ impl Ingest {
             .await;
         self.check_token(head.user.as_ref())?;
         let bytes = body.as_ref().map(|body| &body.bytes);
-        let (mut stream, mut records) = self.resolve(&head, bytes).await?;
+        let came_at = Instant::now();
         let is_real = head.parameters.as_ref().is_ok_and(|it| !it.dry_run);
-        if let count @ 1.. = records.request.count() {
-            if is_real {
-                self.client.check_room(&stream, &records, Via::Request)?;
-            }
-            self.client.confirm_names(count).await?;
-            if self.is_outdated(&stream) {
-                (stream, records) = Box::pin(self.resolve(&head, bytes)).await?;
-            }
-        }
         let wait = head.parameters.as_ref().ok().and_then(|given| given.wait);
-
-        let count = records.request.count();
-        let is_numbered = !records.request.producer().is_unnumbered();
-        let mut saved = Saved {
-            records: count,
-            next_sequence: is_numbered.then_some(records.request.numbers().end),
-            duplicates: wait.map(|_| 0),
-            upserts: !is_real && stream.table.as_ref().is_some_and(|it| !it.key.is_empty()),
-        };
-        let affinity = HeaderValue::from(self.client.affinity(&stream, records.request.producer()));
-        if count > 0 && is_real {
-            if is_numbered {
-                came.check_request(&stream)?;
-            }
-            let submitted = self.client.submit_confirmed(records, Via::Request).await?;
-            let receipt = self.client.settle(vec![submitted]).await.swap_remove(0)?;
-            // A request that only waits must not use up the room for other requests' bodies.
-            drop(body);
-            if let Some(wait) = wait {
-                saved.duplicates = Some(Box::pin(self.wait(wait, receipt, is_numbered)).await?);
-            }
+        if head.parameters.as_ref().is_ok_and(|it| it.dry_run) {
+            Box::pin(self.client.names_since(came_at)).await?;
         }
-        Ok(([(AFFINITY, affinity)], Json(saved)).into_response())
-    }
-
-    /// Whether a stream has been altered, renamed or dropped since it was found.
-    fn is_outdated(&self, stream: &Arc<Stream>) -> bool {
-        self.client.catalog().stream(&stream.name) != Some(stream)
+        let (mut saved, headers, receipt) = loop {
+            let decoded = self.resolve(&head, bytes).await?;
+            let ((stream, records), binding) = self.bind(&head, bytes, decoded, came_at).await?;
+            let (count, producer) = (records.request.count(), records.request.producer());
+            let is_numbered = !producer.is_unnumbered();
+            let saved = Saved {
+                records: count,
+                next_sequence: is_numbered.then_some(records.request.numbers().end),
+                duplicates: wait.map(|_| if binding == Binding::Saved { count } else { 0 }),
+                upserts: !is_real && stream.table.as_ref().is_some_and(|it| !it.key.is_empty()),
+            };
+            let affinity = HeaderValue::from(self.client.affinity(&stream, producer));
+            let headers = [(AFFINITY, affinity), (RELATION, stream.id.into())];
+            let Binding::Under(epoch) = binding else {
+                break (saved, headers, None);
+            };
+            if is_numbered && head.relation().is_none() {
+                came.check_request(&self.client, &stream)?;
+            }
+            let named = (self.client.submit_named(records, epoch, Via::Request)).await?;
+            if let Some(receipt) = self.client.settle_named(vec![named]).await.swap_remove(0)? {
+                break (saved, headers, Some(receipt));
+            }
+        };
+        // A request that only waits must not use up the room for other requests' bodies.
+        drop(body);
+        if let Some((wait, receipt)) = wait.zip(receipt) {
+            let is_numbered = saved.next_sequence.is_some();
+            saved.duplicates = Some(Box::pin(self.wait(wait, receipt, is_numbered)).await?);
+        }
+        Ok((headers, Json(saved)).into_response())
     }
 
     fn user_name<'a>(&'a self, head: &'a Head) -> &'a Arc<str> {
@@ -252,8 +260,8 @@ impl Ingest {
     /// Finds a request's stream, and what the request amounts to for that stream.
     ///
     /// This gateway's catalog may be old. It is relied on only for records that fit a stream of
-    /// exactly that name, since the caller confirms the names before it saves them, and asks again if they
-    /// have changed. Every other answer waits for a catalog that is newer than the request. So does a request
+    /// exactly that name, since those do not enter if a name has changed, and the caller then asks
+    /// again. Every other answer waits for a catalog that is newer than the request. So does a request
     /// in which a field may be passed over, since that field's column may just have been added.
     async fn resolve(
         &self,
@@ -468,7 +476,7 @@ fn parameters(uri: &Uri) -> Result<Parameters, Rejection> {
     }
     match (&parameters.producer, parameters.sequence) {
         (Some(name), Some(_)) => check_producer(name).map(|()| parameters),
-        (None, None) => Ok(parameters),
+        (None, None) if parameters.relation.is_none() => Ok(parameters),
         _ => Err(Rejection::invalid(expected)),
     }
 }

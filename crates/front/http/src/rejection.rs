@@ -24,6 +24,9 @@ pub struct Rejection {
     /// The column at fault.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub column: Option<String>,
+    /// With 409, the id of the relation that now has the name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub relation: Option<u64>,
 }
 
 impl Rejection {
@@ -33,6 +36,7 @@ impl Rejection {
             error: error.to_string(),
             row: None,
             column: None,
+            relation: None,
         }
     }
 

@@ -12,18 +12,21 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::{BodyExt, StreamBody};
 use hyper::body::{Frame, Incoming};
+use hyper::header::HeaderValue;
 use hyper::{Response, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::{Instant, sleep};
 
-use crate::gateways::{answer, invalid};
+use crate::gateways::{Hints, Route, answer, invalid};
 use crate::hedging::{Attempt, race};
 use crate::link::{ANSWER_TIMEOUT, IDLE_LIFETIME, Link};
 use crate::{Answer, Error, Gateways, lock};
 
 const CHUNK_BATCHES: usize = 8;
+/// Asks to be told the ids of the relations.
+const RELATIONS: &str = "skewproof-relations";
 
 /// Sends one producer's batches. For many small ones, this costs a gateway far less than
 /// [`Gateways::post`]. Batches that are sent without an `await` between them travel together.
@@ -52,13 +55,15 @@ struct Waiter {
 struct Outcome {
     status: StatusCode,
     said: Bytes,
-    affinity: Option<u16>,
+    hints: Hints,
 }
 
 #[derive(Serialize)]
 struct Label<'a> {
     stream: &'a str,
     sequence: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    relation: Option<u64>,
     bytes: usize,
 }
 
@@ -69,6 +74,8 @@ struct Answered {
     failed: Vec<Failure>,
     #[serde(default)]
     affinity: HashMap<String, u16>,
+    #[serde(default)]
+    relations: HashMap<String, u64>,
     slowed: Option<String>,
 }
 
@@ -77,6 +84,7 @@ struct Failure {
     batch: u64,
     status: u16,
     error: String,
+    relation: Option<u64>,
 }
 
 impl Channel {
@@ -106,53 +114,52 @@ impl Channel {
         body: &[u8],
     ) -> impl Future<Output = Result<Answer, Error>> + use<> {
         let (shared, stream) = (self.0.clone(), Arc::<str>::from(stream));
-        let route = shared.gateways.route(&stream, &shared.producer);
-        let started = labelled(&stream, sequence, body).map(|bytes| {
-            let attempt = shared.attempt(route.link, &stream, sequence, bytes.clone());
+        let route = shared.gateways.route(&stream, &shared.producer, sequence);
+        let started = labelled(&stream, route, body).map(|bytes| {
+            let attempt = shared.attempt(route, &stream, bytes.clone());
             (bytes, attempt)
         });
         async move {
-            let ((bytes, attempt), gateways) = (started?, &shared.gateways);
-            let another = |index| shared.attempt(index, &stream, sequence, bytes.clone());
-            let (answer, affinity) = race(
-                &gateways.links,
-                shared.answer_every,
-                (route.link, attempt),
-                another,
-            )
-            .await?;
-            gateways.learn(route, affinity);
-            Ok(answer)
+            let ((bytes, attempt), links) = (started?, &shared.gateways.links);
+            let another = |link| shared.attempt(route.by(link), &stream, bytes.clone());
+            match race(links, shared.answer_every, (route.link, attempt), another).await {
+                // Only the caller can send it again in its turn.
+                Err(error) if route.has_passed_on(&error) => Ok(Answer::Unknown(error.to_string())),
+                outcome => Ok(outcome?.0),
+            }
         }
     }
 }
 
 impl Shared {
-    /// Sends a labelled batch to one gateway at once. The future gives its answer, and the affinity.
+    /// Sends a labelled batch to one gateway at once. The future gives its answer.
     fn attempt(
         &self,
-        index: usize,
+        route: Route,
         stream: &Arc<str>,
-        sequence: u64,
         bytes: Bytes,
-    ) -> impl Future<Output = Attempt<Option<u16>>> + use<> {
-        let (link, stream) = (self.gateways.link(index).clone(), stream.clone());
+    ) -> impl Future<Output = Attempt<()>> + use<> {
+        let (gateways, stream) = (self.gateways.clone(), stream.clone());
         let (sender, outcome) = oneshot::channel();
         let waiter = Waiter {
             stream: stream.clone(),
             since: Instant::now(),
             outcome: sender,
         };
-        let queued = self.queue(index, (bytes, waiter));
+        let queued = self.queue(route.link, (bytes, waiter));
         async move {
             queued?;
             match (outcome.await).unwrap_or_else(|_| Err("the channel has closed".into())) {
                 Ok(outcome) => {
+                    gateways.learn(route, Some(outcome.status), outcome.hints);
                     let mut response = Response::new(outcome.said);
                     *response.status_mut() = outcome.status;
-                    Ok((answer(&stream, sequence, &response)?, outcome.affinity))
+                    Ok((answer(&stream, route.sequence, &response)?, ()))
                 }
-                Err(why) => Ok((link.unanswered(why), None)),
+                Err(why) => {
+                    gateways.learn(route, None, Hints::default());
+                    Ok((gateways.link(route.link).unanswered(why), ()))
+                }
             }
         }
     }
@@ -195,8 +202,9 @@ impl Shared {
             utf8_percent_encode(&self.producer, NON_ALPHANUMERIC),
             self.answer_every.as_millis()
         );
-        let request =
+        let mut request =
             (self.gateways).request(&link, &path, &self.media_type, StreamBody::new(body))?;
+        (request.headers_mut()).insert(RELATIONS, HeaderValue::from_static("true"));
         tokio::spawn(async move {
             let talk = async {
                 let (response, _driver) = link.begin(request).await?;
@@ -214,10 +222,11 @@ impl Shared {
     }
 }
 
-fn labelled(stream: &str, sequence: u64, body: &[u8]) -> Result<Bytes, Error> {
+fn labelled(stream: &str, route: Route, body: &[u8]) -> Result<Bytes, Error> {
     let label = Label {
         stream,
-        sequence,
+        sequence: route.sequence,
+        relation: route.relation,
         bytes: body.len(),
     };
     let label = serde_json::to_vec(&label).map_err(invalid)?;
@@ -239,10 +248,10 @@ impl Connection {
             return Ok(Outcome {
                 status,
                 said: body.collect().await.map_err(io::Error::other)?.to_bytes(),
-                affinity: None,
+                hints: Hints::default(),
             });
         }
-        let (mut text, mut answered, mut affinities) = (Vec::new(), 0, HashMap::new());
+        let (mut text, mut answered, mut hints) = (Vec::new(), 0, HashMap::new());
         while let Some(frame) = body.frame().await {
             text.extend(
                 frame
@@ -255,7 +264,11 @@ impl Connection {
                 link.note_answer(line.failed.iter().all(|it| it.status < 500));
                 *lock(&self.1) = Instant::now();
                 lock(&link.pace).hear(line.slowed.is_some(), Instant::now());
-                affinities.extend(line.affinity);
+                for (stream, affinity) in line.affinity {
+                    let (affinity, relation) =
+                        (Some(affinity), line.relations.get(&stream).copied());
+                    hints.insert(stream, Hints { affinity, relation });
+                }
                 let mut failed = line.failed.into_iter().peekable();
                 for number in std::mem::replace(&mut answered, line.answered)..line.answered {
                     let waiter = lock(&self.0).1.pop_front();
@@ -264,8 +277,9 @@ impl Connection {
                     if let Some(failure) = failed.next_if(|it| it.batch == number) {
                         outcome.status = failure.status.try_into().map_err(io::Error::other)?;
                         outcome.said = failure.error.into();
+                        outcome.hints.relation = failure.relation;
                     } else {
-                        outcome.affinity = affinities.get(&*waiter.stream).copied();
+                        outcome.hints = hints.get(&*waiter.stream).copied().unwrap_or_default();
                     }
                     // Nobody need be waiting.
                     let _ = waiter.outcome.send(Ok(outcome));

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::hash::BuildHasher;
 use std::path::Path;
+use std::str::FromStr;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -16,11 +17,13 @@ use skewproof_security::Connector;
 
 use crate::hedging::{Attempt, race};
 use crate::link::Link;
+use crate::relations::Relations;
 use crate::{Error, lock};
 
 /// Producers whose numbers in this header are close share a partition of the log.
 const AFFINITY: &str = "skewproof-affinity";
-const MAX_AFFINITIES: usize = 1 << 20;
+const RELATION: &str = "skewproof-relation";
+const MAX_LEARNT: usize = 1 << 20;
 /// A router must read a batch before its duplicates are counted. A hedge could be counted among them, so it waits longer.
 const COUNTING_TIME: Duration = Duration::from_millis(750);
 
@@ -58,9 +61,8 @@ pub struct Gateways {
     pub(crate) links: Vec<Arc<Link>>,
     authorization: Option<HeaderValue>,
     turn: AtomicUsize,
-    /// Each producer's affinity, keyed by a hash of its stream and name. A wrong value affects only
-    /// speed.
-    affinities: Mutex<HashMap<u64, u16>>,
+    /// By a hash of a stream's name and a producer's.
+    learnt: Mutex<HashMap<u64, Learnt>>,
 }
 
 impl Gateways {
@@ -90,7 +92,7 @@ impl Gateways {
             links,
             authorization: authorization.transpose().map_err(invalid)?,
             turn: AtomicUsize::new(0),
-            affinities: Mutex::default(),
+            learnt: Mutex::default(),
         })
     }
 
@@ -100,15 +102,15 @@ impl Gateways {
     }
 
     async fn hedge(&self, batch: &Batch<'_>, options: &str, delay: Duration) -> Attempt<Bytes> {
-        let route = self.route(batch.stream, batch.producer);
-        let attempt = |link| self.attempt_by(Route { link, ..route }, batch, options);
-        race(
-            &self.links,
-            delay,
-            (route.link, attempt(route.link)),
-            attempt,
-        )
-        .await
+        loop {
+            let route = self.route(batch.stream, batch.producer, batch.sequence);
+            let attempt = |link| self.attempt_by(route.by(link), batch, options);
+            let first = (route.link, attempt(route.link));
+            match race(&self.links, delay, first, attempt).await {
+                Err(error) if route.has_passed_on(&error) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     /// The same, and with [`Answer::Saved`] also how many of the records were discarded, because their
@@ -129,8 +131,13 @@ impl Gateways {
         batch: &Batch<'_>,
         options: &str,
     ) -> Result<(Answer, Bytes), Error> {
-        let route = self.route(batch.stream, batch.producer);
-        self.attempt_by(route, batch, options).await
+        loop {
+            let route = self.route(batch.stream, batch.producer, batch.sequence);
+            match self.attempt_by(route, batch, options).await {
+                Err(error) if route.has_passed_on(&error) => {}
+                outcome => return outcome,
+            }
+        }
     }
 
     async fn attempt_by(
@@ -139,8 +146,9 @@ impl Gateways {
         batch: &Batch<'_>,
         options: &str,
     ) -> Result<(Answer, Bytes), Error> {
+        let relation = (route.relation).map_or_else(String::new, |it| format!("&relation={it}"));
         let path = format!(
-            "/v1/streams/{}/records?producer={}&sequence={}{options}",
+            "/v1/streams/{}/records?producer={}&sequence={}{relation}{options}",
             utf8_percent_encode(batch.stream, NON_ALPHANUMERIC),
             utf8_percent_encode(batch.producer, NON_ALPHANUMERIC),
             batch.sequence
@@ -148,39 +156,50 @@ impl Gateways {
         let (link, body) = (self.link(route.link), Full::new(batch.body.clone()));
         let request = self.request(link, &path, batch.media_type, body)?;
         let response = link.exchange(request).await;
-        let told = (response.as_ref().ok()).and_then(|response| number(response, AFFINITY));
-        self.learn(route, told);
+        let hints = response.as_ref().map(Hints::of).unwrap_or_default();
+        self.learn(route, response.as_ref().ok().map(Response::status), hints);
         match response {
             Ok(it) => Ok((answer(batch.stream, batch.sequence, &it)?, it.into_body())),
             Err(why) => Ok((link.unanswered(why), Bytes::new())),
         }
     }
 
-    /// Chooses the gateway for a batch.
-    pub(crate) fn route(&self, stream: &str, producer: &str) -> Route {
-        let affinities = lock(&self.affinities);
-        let key = affinities.hasher().hash_one((stream, producer));
-        let affinity = affinities.get(&key).copied();
-        drop(affinities);
+    /// Chooses the gateway and the relation for the batch that starts at `sequence`.
+    pub(crate) fn route(&self, stream: &str, producer: &str, sequence: u64) -> Route {
+        let mut all = lock(&self.learnt);
+        if all.len() >= MAX_LEARNT {
+            all.clear();
+        }
+        let key = all.hasher().hash_one((stream, producer));
+        let learnt = all.entry(key).or_default();
+        let (affinity, relation) = (learnt.affinity, learnt.relations.begin(sequence));
+        drop(all);
         Route {
             link: self.choose(affinity),
             key,
-            affinity,
+            sequence,
+            relation,
         }
     }
 
-    /// Remembers the affinity that a batch's answer gave, or that it gave none.
-    pub(crate) fn learn(&self, route: Route, told: Option<u16>) {
-        if told != route.affinity {
-            let mut affinities = lock(&self.affinities);
-            if affinities.len() >= MAX_AFFINITIES {
-                affinities.clear();
+    /// Remembers what the answer to a batch has said. It has no `status` if none came.
+    pub(crate) fn learn(&self, route: Route, status: Option<StatusCode>, hints: Hints) {
+        let mut all = lock(&self.learnt);
+        let Some(Learnt {
+            affinity,
+            relations,
+        }) = all.get_mut(&route.key)
+        else {
+            return;
+        };
+        match (status, route.relation.zip(hints.relation)) {
+            (Some(StatusCode::OK), _) => relations.note_saved(route.sequence, hints.relation),
+            (Some(StatusCode::CONFLICT), Some((named, successor))) => {
+                relations.note_passed_on(route.sequence, named, successor);
             }
-            match told {
-                Some(told) => affinities.insert(route.key, told),
-                None => affinities.remove(&route.key),
-            };
+            _ => {}
         }
+        *affinity = hints.affinity;
     }
 
     pub(crate) fn link(&self, index: usize) -> &Arc<Link> {
@@ -217,19 +236,61 @@ impl Gateways {
     }
 }
 
-/// The gateway that a batch goes to, and why.
+/// What answers have taught about one producer and stream.
+#[derive(Default)]
+struct Learnt {
+    /// A wrong value affects only speed.
+    affinity: Option<u16>,
+    relations: Relations,
+}
+
+/// What one answer teaches.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Hints {
+    pub affinity: Option<u16>,
+    /// The id of the relation that has the batch's name.
+    pub relation: Option<u64>,
+}
+
+impl Hints {
+    fn of(response: &Response<Bytes>) -> Self {
+        let in_refusal = || {
+            let said: serde_json::Value = serde_json::from_slice(response.body()).ok()?;
+            said["relation"].as_u64()
+        };
+        Self {
+            affinity: number(response, AFFINITY),
+            relation: number(response, RELATION).or_else(in_refusal),
+        }
+    }
+}
+
+/// The gateway that a batch goes to, and the relation that it is for.
 #[derive(Clone, Copy)]
 pub(crate) struct Route {
     pub link: usize,
     key: u64,
-    affinity: Option<u16>,
+    pub sequence: u64,
+    pub relation: Option<u64>,
+}
+
+impl Route {
+    /// The same through another gateway.
+    pub fn by(self, link: usize) -> Self {
+        Self { link, ..self }
+    }
+
+    /// Whether `error` only says that the batch must be sent again, for the relation that now has its name.
+    pub fn has_passed_on(&self, error: &Error) -> bool {
+        self.relation.is_some() && matches!(error, Error::Rejected { status: 409, .. })
+    }
 }
 
 pub(crate) fn invalid(error: impl ToString) -> Error {
     Error::Invalid(error.to_string())
 }
 
-fn number(response: &Response<Bytes>, header: &str) -> Option<u16> {
+fn number<T: FromStr>(response: &Response<Bytes>, header: &str) -> Option<T> {
     response.headers().get(header)?.to_str().ok()?.parse().ok()
 }
 
@@ -244,7 +305,7 @@ pub(crate) fn answer(
     match status {
         StatusCode::OK => Ok(Answer::Saved),
         StatusCode::TOO_MANY_REQUESTS => {
-            let seconds = number(response, RETRY_AFTER.as_str()).map_or(1, u64::from);
+            let seconds = number(response, RETRY_AFTER.as_str()).map_or(1, |it: u16| it.into());
             Ok(Answer::Refused(Duration::from_secs(seconds)))
         }
         _ if status.is_server_error() || status == StatusCode::REQUEST_TIMEOUT => {

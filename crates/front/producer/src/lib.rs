@@ -21,6 +21,7 @@ mod json;
 mod link;
 mod pace;
 mod producer;
+mod relations;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
 

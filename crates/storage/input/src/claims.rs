@@ -9,13 +9,14 @@
 //! Claims also form a queue, so that the commits for one row take turns. A place in it lapses by the
 //! entries' stamps, in case its gateway has failed. A wrong clock can thus spoil the turns, but not the invariant.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use serde::{Deserialize, Deserializer, Serialize};
 
-use crate::entry::Entry;
+use crate::entry::{Entry, Section};
 use crate::guard::{KeyPrint, key_prints, meet};
 use crate::recent::RecentIds;
 use crate::{Claim, Guard, Reach, Stage, Staged, Verdict, key_hashes};
@@ -41,6 +42,8 @@ pub struct Claims {
     staged: Vec<Staged>,
     /// The entries of the latest stages. Many commits must not make the duplicate filter forget other entries.
     pub(crate) stage_entries: RecentIds,
+    /// By a stream's id, the epoch of its highest [fence](Guard::Fence).
+    fences: Arc<BTreeMap<u64, u64>>,
 }
 
 /// [`Claims`] in a checkpoint. That is encoded by position, so what the items of a list have gained comes last.
@@ -58,6 +61,8 @@ struct Saved {
     ignores_repeats: Vec<bool>,
     #[serde(deserialize_with = "none_if_absent")]
     stage_entries: RecentIds,
+    #[serde(deserialize_with = "none_if_absent")]
+    fences: Arc<BTreeMap<u64, u64>>,
 }
 
 /// The checkpoints of earlier releases end before such a field.
@@ -74,6 +79,7 @@ impl From<Claims> for Saved {
             void,
             staged,
             stage_entries,
+            fences,
         }: Claims,
     ) -> Self {
         Self {
@@ -83,6 +89,7 @@ impl From<Claims> for Saved {
             void,
             staged,
             stage_entries,
+            fences,
         }
     }
 }
@@ -100,6 +107,7 @@ impl From<Saved> for Claims {
             void: saved.void,
             staged: saved.staged,
             stage_entries: saved.stage_entries,
+            fences: saved.fences,
         }
     }
 }
@@ -195,6 +203,22 @@ impl Claims {
         verdict
     }
 
+    /// Whether a fence turns these requests away.
+    pub(crate) fn is_fenced(&self, section: &Section) -> bool {
+        (section.epoch.zip(self.fences.get(&section.stream)))
+            .is_some_and(|(own, fence)| own < *fence)
+    }
+
+    /// Whether a stream has a fence.
+    pub fn has_fence(&self, stream: u64) -> bool {
+        self.fences.contains_key(&stream)
+    }
+
+    /// Frees the fence of a stream that has been dropped.
+    pub fn forget(&mut self, stream: u64) {
+        Arc::make_mut(&mut self.fences).remove(&stream);
+    }
+
     /// Takes a stage out, and says how many of the others came before it.
     pub(crate) fn unstage(&mut self, id: u64) -> Option<(Staged, usize)> {
         let place = self.staged.iter().position(|it| it.stage.id == id)?;
@@ -243,6 +267,11 @@ impl Claims {
             Guard::EarlierClaim(ref claim, round) => Some(self.claim(claim, round, None, at)),
             Guard::Release(id) => {
                 self.open.retain(|it| it.claim.id != id);
+                None
+            }
+            Guard::Fence(epoch) => {
+                let fence = Arc::make_mut(&mut self.fences).entry(at.table).or_default();
+                *fence = epoch.max(*fence);
                 None
             }
             Guard::Continued

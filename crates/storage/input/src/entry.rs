@@ -3,7 +3,8 @@
 //! ```text
 //! format version   one byte
 //! stamp            the entry's id, and when it was written
-//! manifest         a block: for each section, who sent which numbers, in the order of the rows
+//! manifest         a block: for each section, who sent which numbers, in the order of the rows;
+//!                  then, if any section has one, each one's epoch
 //! columns          for each section of the manifest, its columns
 //! ```
 //!
@@ -63,6 +64,9 @@ impl Stamp {
 pub struct Section {
     pub stream: u64,
     pub runs: Vec<Run>,
+    /// See [`Request::epoch`].
+    #[serde(skip)]
+    pub epoch: Option<u64>,
 }
 
 /// The rows that came from one request.
@@ -104,6 +108,9 @@ pub struct Request {
     pub stream: u64,
     /// See [`Records::bytes`].
     pub bytes: usize,
+    /// If its stream and columns were found by name, the epoch of those names. A [fence](Guard::Fence) of a
+    /// later one turns it away.
+    pub epoch: Option<u64>,
     run: Run,
     schema: SchemaRef,
     values: Values,
@@ -123,6 +130,7 @@ impl From<Records> for Request {
         Self {
             stream: records.stream,
             bytes,
+            epoch: None,
             run: Run {
                 producer: records.producer,
                 sequence: records.sequence,
@@ -141,6 +149,7 @@ impl Request {
         Self {
             stream,
             bytes: columns.bytes + producer.bytes(),
+            epoch: None,
             run: Run {
                 producer,
                 sequence,
@@ -199,12 +208,18 @@ pub fn pack_requests(requests: &[Request], stamp: Stamp) -> Result<Bytes, Malfor
         let section = Section {
             stream: requests[0].stream,
             runs: runs.collect(),
+            epoch: requests[0].epoch,
         };
         section.check()?;
         manifest.push(section);
         columns.push(encode_columns(&requests)?);
     }
-    let manifest = Block::new(&postcard::to_stdvec(&manifest).map_err(Malformed::new)?);
+    let epochs = Vec::from_iter(manifest.iter().map(|it| it.epoch));
+    let manifest = match epochs.iter().any(Option::is_some) {
+        true => postcard::to_stdvec(&(manifest, epochs)),
+        false => postcard::to_stdvec(&manifest),
+    };
+    let manifest = Block::new(&manifest.map_err(Malformed::new)?);
     let entry = (FORMAT_VERSION, stamp, manifest, columns);
     let bytes = Vec::with_capacity(serialized_size(&entry).map_err(Malformed::new)?);
     Ok(postcard::to_io(&entry, bytes)
@@ -222,6 +237,7 @@ fn sections(requests: &[Request]) -> Vec<Vec<&Request>> {
         match sections.last_mut() {
             Some(open)
                 if open[0].stream == request.stream
+                    && open[0].epoch == request.epoch
                     && open[0].schema == request.schema
                     && has_room =>
             {
@@ -290,7 +306,12 @@ impl Entry {
         let ((stamp, manifest), columns) =
             postcard::take_from_bytes::<(Stamp, Block<&[u8]>)>(bytes).map_err(Malformed::new)?;
         let manifest = manifest.expand(&mut Allowance::new())?;
-        let sections: Vec<Section> = postcard::from_bytes(&manifest).map_err(Malformed::new)?;
+        let (mut sections, epochs): (Vec<Section>, _) =
+            postcard::take_from_bytes(&manifest).map_err(Malformed::new)?;
+        if !epochs.is_empty() {
+            let epochs: Vec<Option<u64>> = postcard::from_bytes(epochs).map_err(Malformed::new)?;
+            (sections.iter_mut().zip(epochs)).for_each(|(section, epoch)| section.epoch = epoch);
+        }
         sections.iter().try_for_each(Section::check)?;
         let columns = entry.slice_ref(columns);
         Ok(Self {

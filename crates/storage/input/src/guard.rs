@@ -59,6 +59,9 @@ pub enum Guard {
         /// Whether its records enter, or are discarded.
         enters: bool,
     },
+    /// Turns away every later request for its stream whose [epoch](crate::Request::epoch) is below this. It has
+    /// no records. Such a request gets [`Verdict::Behind`], or [`Verdict::InDoubt`] if it repeats an earlier one.
+    Fence(u64),
 }
 
 impl Guard {

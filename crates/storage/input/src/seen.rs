@@ -12,7 +12,8 @@
 //! that reported failure may also land in the log twice, so the filter remembers the ids of the
 //! latest entries that had such records.
 //!
-//! It also leaves out the guarded commits that [`Claims`] does not let in, and holds [stages](crate::Stage) back.
+//! It also leaves out the guarded commits that [`Claims`] does not let in and the requests that are behind a
+//! [fence](Guard::Fence), and holds [stages](crate::Stage) back.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -177,6 +178,23 @@ impl Seen {
         (self.streams.get(&stream)).map_or(0, |stream| stream.tally.records.total())
     }
 
+    /// Whether it has seen all these `numbers` of a producer's for a stream.
+    pub fn holds(&self, stream: u64, producer: &Producer, numbers: Range<u64>) -> bool {
+        let seen = (self.streams.get(&stream)).and_then(|it| it.producers.get(producer));
+        seen.is_some_and(|it| {
+            let beyond = it.numbers.beyond.get_prev(&numbers.start);
+            numbers.end <= beyond.map_or(it.numbers.next, |(_, end)| *end)
+        })
+    }
+
+    /// What it holds for one stream.
+    pub fn only(&self, stream: u64) -> Self {
+        Self {
+            streams: OrdMap::from_iter(self.streams.get(&stream).map(|it| (stream, it.clone()))),
+            ..Self::default()
+        }
+    }
+
     /// Frees all that it holds for a stream that has been dropped.
     pub fn forget(&mut self, stream: u64) {
         self.streams.remove(&stream);
@@ -255,7 +273,16 @@ impl StreamSeen {
         let time_micros = keys.entry.stamp.time_micros;
         let mut fresh: Vec<Range<usize>> = Vec::new();
         let mut first_row = 0;
+        let is_fenced = claims.is_fenced(section);
         for (index, run) in section.runs.iter().enumerate() {
+            if is_fenced {
+                let verdict = match is_repeat && run.producer.is_unnumbered() {
+                    true => Verdict::InDoubt,
+                    false => Verdict::Behind,
+                };
+                verdicts.insert((keys.section, index), verdict);
+                continue;
+            }
             let mut enters = run.rows > 0 || run.skipped > 0;
             if let (Producer::Guarded(guard), false) = (&run.producer, is_repeat) {
                 let verdict = claims.judge(guard, self.moment(section.stream, keys.entry.stamp));

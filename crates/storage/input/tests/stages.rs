@@ -177,7 +177,7 @@ fn claims_that_were_saved_before_there_were_stages_are_read() -> Result<()> {
     let claims: Claims = postcard::from_bytes(&saved)?;
     assert_eq!(
         postcard::to_stdvec(&claims)?,
-        [&saved[..], &[0; 4]].concat()
+        [&saved[..], &[0; 5]].concat()
     );
     Ok(())
 }

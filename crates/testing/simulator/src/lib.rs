@@ -33,6 +33,7 @@ mod overload;
 mod polling;
 mod random;
 mod redefinition;
+mod rotation;
 mod scenario;
 mod setup;
 mod sharing;

@@ -118,6 +118,8 @@ pub enum Scenario {
     ShortenedLog,
     /// A stream is dropped and created again, while a gateway that takes its records hears of neither.
     Redefinition,
+    /// A stream is renamed aside, copied and dropped, while producers send to its name.
+    Rotation,
     /// The cluster starts on the addresses of another, whose nodes end one by one.
     Succession,
     /// No coordinator hears a gateway, and its rounds are slow. Its subscriptions must go on.
@@ -239,6 +241,22 @@ impl Run {
         }
     }
 
+    /// Plays the scenario, if it is one that starts none of the usual clients.
+    async fn play_with_own_clients(&self) -> Option<Outcome<Duration>> {
+        let (world, random) = (&self.world, &self.random);
+        let outcome = match self.scenario {
+            Scenario::Redefinition => {
+                timeout(RECOVERY_LIMIT, redefinition::play(world, random)).await
+            }
+            Scenario::Rotation => {
+                timeout(20 * RECOVERY_LIMIT, crate::rotation::play(world, random)).await
+            }
+            Scenario::Unheard => Ok(unheard::play(&self.clients, random).await),
+            _ => return None,
+        };
+        Some(outcome.unwrap_or(Err((Promise::Answers, "a request never ended".into()))))
+    }
+
     /// Returns how long the cluster took to recover.
     pub async fn play(&self) -> Outcome<Duration> {
         let (clients, random) = (&self.clients, &self.random);
@@ -251,12 +269,8 @@ impl Run {
         timeout(RECOVERY_LIMIT, self.define())
             .await
             .map_err(|_| (Promise::Answers, "the schema was never defined".into()))?;
-        if self.scenario == Scenario::Redefinition {
-            return (timeout(RECOVERY_LIMIT, redefinition::play(&self.world, random)).await)
-                .unwrap_or(Err((Promise::Answers, "a request never ended".into())));
-        }
-        if self.scenario == Scenario::Unheard {
-            return unheard::play(clients, random).await;
+        if let Some(outcome) = self.play_with_own_clients().await {
+            return outcome;
         }
         self.start_clients();
         let duration = self.setup.duration;
@@ -307,6 +321,7 @@ impl Run {
             | Scenario::FloodedView
             | Scenario::Takeover
             | Scenario::Redefinition
+            | Scenario::Rotation
             | Scenario::Unheard => unreachable!("they have returned"),
             Scenario::WorkerThreads | Scenario::Sinks | Scenario::Altering => {
                 unreachable!("see `new`")
@@ -545,7 +560,7 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
             Scenario::Replicas if *role == Role::Worker => *count += 1,
             Scenario::BadLinks if *role == Role::Worker => *count = bad_links::WORKERS,
             Scenario::BadLinks => *count = 2.max(*count),
-            Scenario::Loss | Scenario::Redefinition => *count = 2.max(*count),
+            Scenario::Loss | Scenario::Redefinition | Scenario::Rotation => *count = 2.max(*count),
             _ => {}
         }
     }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use arrow::array::{Int64Array, RecordBatch};
 use futures::future::join;
-use skewproof_gateway::{Carried, Client, Submitted, Via};
+use skewproof_gateway::{Carried, Client, Named, Via};
 use skewproof_input::{Records, Refusal};
 use skewproof_query::Stream;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -171,8 +171,9 @@ async fn feed(client: Client, spacing: impl Fn() -> Option<Duration>) -> Result<
         due += spacing().unwrap_or(FLOOD_SPACING);
         sleep_until(due).await;
     }
-    for outcome in client.settle(submitted).await {
+    for outcome in client.settle_named(submitted).await {
         let receipt = outcome.map_err(|why| why.to_string())?;
+        let receipt = receipt.ok_or("a batch was turned away")?;
         client
             .until_visible(receipt)
             .await
@@ -185,13 +186,15 @@ async fn feed(client: Client, spacing: impl Fn() -> Option<Duration>) -> Result<
 async fn offer(
     client: &Client,
     carried: &mut Carried,
-    stream: &Stream,
+    stream: &Arc<Stream>,
     records: Records,
-) -> Result<Submitted, Refusal> {
+) -> Result<Named, Refusal> {
     client.until_credit(records.bytes()).await;
     let records = records.into();
     while client.check_batch(carried, stream, &records)?.is_some() {
         sleep(USUAL_SPACING).await;
     }
-    client.submit_confirmed(records, Via::Channel).await
+    let epoch = client.epoch_for(stream, Instant::now()).await?;
+    let epoch = epoch.expect("nothing alters the stream");
+    client.submit_named(records, epoch, Via::Channel).await
 }

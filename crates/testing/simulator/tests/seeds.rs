@@ -303,6 +303,12 @@ fn a_gateway_that_missed_a_drop_acknowledges_nothing_into_the_dropped_stream() {
 }
 
 #[test]
+fn an_acknowledged_record_is_in_one_copy_of_a_rotated_stream() {
+    let events = ["records acknowledged", "records turned away"];
+    assert_covers(&run(Scenario::Rotation, 0..30), &events);
+}
+
+#[test]
 fn altered_messages_and_control_entries_cause_no_panic() {
     let counts = run(Scenario::Fuzz, 0..200);
     assert_covers(&counts, &["altered messages", "altered control entries"]);

@@ -13,8 +13,7 @@ use futures::future::{BoxFuture, Shared};
 use skewproof_control::{Command, ControlState, STAGE_LIFETIME_MICROS, StageId, timing};
 use skewproof_follower::home_of;
 use skewproof_input::{
-    Claim, Guard, Producer, Receipt, Records, Refusal, Stage, Stamp, Verdict, key_hashes,
-    stage_ending,
+    Claim, Guard, Producer, Receipt, Records, Refusal, Stage, Verdict, key_hashes, stage_ending,
 };
 use skewproof_log::{Log, Partition};
 use skewproof_query::{SqlError, Stream};
@@ -231,12 +230,7 @@ impl Client {
 
     /// If this fails, a router does it at the stage's deadline.
     async fn discard_stage(&self, stage: StageId) {
-        let now = self.0.endpoint.host().wall_micros();
-        let stamp = Stamp {
-            id: self.0.endpoint.unique(),
-            time_micros: self.0.control.state().believable(now),
-        };
-        if let Ok(entry) = stage_ending(stage.stream, stage.id, false, stamp) {
+        if let Ok(entry) = stage_ending(stage.stream, stage.id, false, self.stamp()) {
             let _ = (self
                 .0
                 .backlog

@@ -2,13 +2,13 @@
 //!
 //! Each batch is checked and saved exactly as a request of its own would be. What they share is the
 //! connection's reads, the markers in the control log that confirm their names, and the answer, which
-//! covers all the batches that came before it. A batch is handed to the log as soon as a marker has followed it.
+//! covers all the batches that came before it. A batch is handed to the log at once, as `saving.rs` says.
 //!
-//! A numbered channel ends at the first batch whose name means another relation than at its opening, as `names.rs` explains.
+//! A numbered channel ends at the first batch without a `relation` whose name means another relation than at its opening, as `names.rs` explains.
 //!
 //! Under overload a batch is not read until there is credit for it, so TCP holds back its sender.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
@@ -22,18 +22,19 @@ use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use futures::future::{BoxFuture, OptionFuture};
 use serde::{Deserialize, Serialize};
-use skewproof_gateway::{Carried, Posted, Submitted, Via};
-use skewproof_query::Stream;
-use skewproof_serve::Claim;
+use skewproof_gateway::Carried;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::names::ChannelsNames;
+use super::binding::Decoded;
+use super::saving::{Batch, Relations, Taken};
 use super::{Head, Ingest, Parameters, check_producer, check_right};
 use crate::body::{MAX_BODY_BYTES, Portions};
 use crate::{Reading, Rejection, guard};
 
 pub const PATH: &str = "/v1/channel";
+/// A channel that is opened with this header is told the ids of its relations.
+const RELATIONS: &str = "skewproof-relations";
 const MAX_ANSWER_INTERVAL_MS: u64 = 1000;
 /// A channel is not read while this many of its batches wait for the next answer.
 const MAX_UNANSWERED: usize = 1024;
@@ -48,44 +49,23 @@ const SLOWED_NOTICE_INTERVAL: Duration = Duration::from_millis(200);
 struct Label {
     stream: String,
     sequence: Option<u64>,
+    relation: Option<u64>,
     bytes: usize,
-}
-
-/// A batch that waits for its names to be confirmed.
-struct Decoded {
-    head: Head,
-    body: Bytes,
-    room: Claim,
-    stream: Arc<Stream>,
-    records: Posted,
-    /// All its bytes had come by then.
-    came_at: Instant,
 }
 
 /// A batch, and its place among those that wait for an answer.
 type Arrival = (
-    Result<Decoded, Rejection>,
+    Result<(Batch, Decoded), Rejection>,
     mpsc::OwnedPermit<Result<Taken, Rejection>>,
 );
 
-/// A batch that is on its way to the log.
-struct Taken {
-    /// `None` if it has no records.
-    submitted: Option<Submitted>,
-    /// With the stream's name as it was given, for the channel's first batch of each stream.
-    affinity: Option<(String, u16)>,
-    /// Its body's share of the gateway's memory, which its records may still use.
-    _room: Claim,
-}
-
-/// The relations that a channel carries batches for.
-struct Relations {
-    /// The ids of those met so far.
-    met: BTreeSet<u64>,
-    /// Present if its batches are numbered.
-    names: Option<ChannelsNames>,
-    /// Set once one of those has passed on.
-    ending: Option<Rejection>,
+/// What a channel's sender has been told.
+#[derive(Default)]
+struct Told {
+    wants_relations: bool,
+    answered: u64,
+    /// By the names as they were given.
+    relations: BTreeMap<String, u64>,
 }
 
 #[derive(Default, Serialize)]
@@ -96,6 +76,8 @@ struct Answer {
     failed: Vec<Failure>,
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     affinity: BTreeMap<String, u16>,
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    relations: BTreeMap<String, u64>,
     /// Why the channel is being read slowly, if every gateway's are.
     #[serde(skip_serializing_if = "Option::is_none")]
     slowed: Option<String>,
@@ -110,16 +92,6 @@ struct Failure {
     rejection: Rejection,
 }
 
-impl Answer {
-    fn fail(&mut self, batch: u64, rejection: Rejection) {
-        self.failed.push(Failure {
-            batch,
-            status: rejection.status.as_u16(),
-            rejection,
-        });
-    }
-}
-
 impl Ingest {
     /// Answers a request for a channel at once, and serves the channel in a task of its own.
     pub fn open_channel(self: Arc<Self>, request: Request) -> BoxFuture<'static, Response> {
@@ -129,6 +101,10 @@ impl Ingest {
             Err(why) => {
                 return Box::pin(async move { guard::refuse(why, &parts.headers, body).await });
             }
+        };
+        let told = Told {
+            wants_relations: parts.headers.contains_key(RELATIONS),
+            ..Told::default()
         };
         let is_numbered = (head.parameters.as_ref()).is_ok_and(|it| it.producer.is_some());
         let came = is_numbered.then(|| self.awake.came(&self.client));
@@ -146,6 +122,7 @@ impl Ingest {
                     .as_ref()
                     .ok()
                     .and_then(|it| it.answer_every_ms);
+                let relations = Relations::new(names);
                 let (batches, unanswered) = mpsc::channel(MAX_UNANSWERED);
                 // The reasons for which the channel is not being read. If one is still to be sent, that will do.
                 let (held, notices) = mpsc::channel(1);
@@ -159,14 +136,14 @@ impl Ingest {
                     tokio::select! {
                         biased;
                         () = reading => {}
-                        () = self.submit_batches(arrived, names) => {}
+                        () = self.submit_batches(arrived, &relations) => {}
                     }
                     std::future::pending().await
                 };
                 tokio::select! {
                     biased;
                     () = reading => {}
-                    () = self.answer_batches(interval, unanswered, answers, notices) => {}
+                    () = self.answer_batches((interval, told), unanswered, answers, notices, &relations) => {}
                 }
                 // Closing with bytes unread would reset the connection. That could destroy the last answers, and
                 // batches that are saved would be sent again, to the relation that now has their name.
@@ -190,9 +167,12 @@ impl Ingest {
         let Query(parameters) =
             Query::<Parameters>::try_from_uri(uri).map_err(Rejection::invalid)?;
         (parameters.producer.as_deref()).map_or(Ok(()), check_producer)?;
-        if parameters.sequence.is_some() || parameters.wait.is_some() || parameters.dry_run {
+        if parameters.sequence.or(parameters.relation).is_some()
+            || parameters.wait.is_some()
+            || parameters.dry_run
+        {
             return Err(Rejection::invalid(
-                "expected no sequence, wait or dry_run for a channel",
+                "expected no sequence, relation, wait or dry_run for a channel",
             ));
         }
         if parameters.answer_every_ms > Some(MAX_ANSWER_INTERVAL_MS) {
@@ -235,44 +215,29 @@ impl Ingest {
         }
     }
 
-    /// Hands batches to the log in order, each after the first marker that was begun since it came.
+    /// Hands batches to the log in order.
     async fn submit_batches(
         &self,
         mut arrived: mpsc::UnboundedReceiver<Arrival>,
-        names: Option<ChannelsNames>,
+        relations: &Relations,
     ) {
-        let mut group = Vec::new();
-        let mut relations = Relations {
-            met: BTreeSet::new(),
-            names,
-            ending: None,
-        };
-        while arrived.recv_many(&mut group, MAX_UNANSWERED).await > 0 {
-            // When the last marker was begun. If it has failed, the rest of the group wait for no other.
-            let mut marked = Ok(None);
-            for (batch, place) in std::mem::take(&mut group) {
-                let taken = async {
-                    relations.ending.clone().map_or(Ok(()), Err)?;
-                    let batch: Decoded = batch?;
-                    let count = batch.records.request.count();
-                    if count > 0 {
-                        if matches!(marked, Ok(begun) if begun <= Some(batch.came_at)) {
-                            marked = self
-                                .client
-                                .confirm_names_since(batch.came_at)
-                                .await
-                                .map(Some);
-                        }
-                        (marked.clone())
-                            .inspect_err(|it| self.client.count_records(count, Some(it)))?;
-                    }
-                    self.take(batch, &mut relations).await
-                };
-                place.send(taken.await);
-            }
-            if relations.ending.is_some() {
-                arrived.close();
-            }
+        loop {
+            let arrival = tokio::select! {
+                biased;
+                arrival = arrived.recv(), if relations.ending.get().is_none() => arrival,
+                ending = relations.ending.wait() => {
+                    arrived.close();
+                    let arrival = arrived.recv().await;
+                    arrival.map(|(_, place)| (Err(ending.clone()), place))
+                }
+            };
+            match arrival {
+                Some((Ok((batch, decoded)), place)) => {
+                    place.send(self.take(batch, decoded, relations).await)
+                }
+                Some((Err(rejection), place)) => place.send(Err(rejection)),
+                None => return,
+            };
         }
     }
 
@@ -282,7 +247,7 @@ impl Ingest {
         portions: &mut Portions,
         carried: &mut Carried,
         held: &mpsc::Sender<String>,
-    ) -> Result<Decoded, Rejection> {
+    ) -> Result<(Batch, Decoded), Rejection> {
         let label: Label = serde_json::from_slice(&portions.line().await?).map_err(|error| {
             let expected = r#"expected a line such as {"stream":"s","sequence":0,"bytes":12}"#;
             portions.abandon(Rejection::invalid(format!("{expected} ({error})")))
@@ -307,6 +272,7 @@ impl Ingest {
                 return Err(Rejection::invalid(error));
             }
             parameters.sequence = label.sequence;
+            parameters.relation = label.relation.filter(|_| label.sequence.is_some());
         }
         let (stream, records) = self.resolve(head, Ok(&body.bytes)).await?;
         while records.request.count() > 0
@@ -315,51 +281,23 @@ impl Ingest {
             let _ = held.try_send(why);
             sleep(SLOWED_NOTICE_INTERVAL).await;
         }
-        Ok(Decoded {
+        let batch = Batch {
             head: head.clone(),
             body: body.bytes,
-            room: body.room,
-            stream,
-            records,
+            _room: body.room,
             came_at: Instant::now(),
-        })
-    }
-
-    /// Hands a batch to the log once a marker has followed it.
-    async fn take(&self, batch: Decoded, relations: &mut Relations) -> Result<Taken, Rejection> {
-        let head = &batch.head;
-        let (stream, records) = match self.is_outdated(&batch.stream) {
-            true => Box::pin(self.resolve(head, Ok(&batch.body))).await?,
-            false => (batch.stream, batch.records),
         };
-        if let Some(names) = &mut relations.names {
-            names
-                .check(&stream)
-                .inspect_err(|it| relations.ending = Some(it.clone()))?;
-        }
-        let affinity = || self.client.affinity(&stream, records.request.producer());
-        let affinity =
-            (!relations.met.contains(&stream.id)).then(|| (head.stream.clone(), affinity()));
-        let submitted = match records.request.count() {
-            0 => None,
-            _ => Some(self.client.submit_confirmed(records, Via::Channel).await?),
-        };
-        relations.met.insert(stream.id);
-        Ok(Taken {
-            submitted,
-            affinity,
-            _room: batch.room,
-        })
+        Ok((batch, (stream, records)))
     }
 
     async fn answer_batches(
         &self,
-        interval_ms: Option<u64>,
+        (interval_ms, mut told): (Option<u64>, Told),
         mut unanswered: mpsc::Receiver<Result<Taken, Rejection>>,
         answers: mpsc::Sender<Bytes>,
         mut notices: mpsc::Receiver<String>,
+        relations: &Relations,
     ) {
-        let mut answered = 0;
         loop {
             let (first, notice) = tokio::select! {
                 biased;
@@ -376,9 +314,8 @@ impl Ingest {
             }
             let mut batches = Vec::from_iter(first);
             batches.extend(std::iter::from_fn(|| unanswered.try_recv().ok()));
-            let mut answer = self.answer(answered, batches).await;
+            let mut answer = self.answer(&mut told, batches, relations).await;
             answer.slowed = notice.or_else(|| self.client.slowdown());
-            answered = answer.answered;
             let mut line = serde_json::to_vec(&answer).expect("an answer is plain JSON");
             line.push(b'\n');
             let Ok(Ok(())) = timeout(UNREAD_LIMIT, answers.send(line.into())).await else {
@@ -387,29 +324,52 @@ impl Ingest {
         }
     }
 
-    /// Waits for the outcomes of `batches`, of which the first has the number `first`.
-    async fn answer(&self, first: u64, mut batches: Vec<Result<Taken, Rejection>>) -> Answer {
+    /// Waits for the outcomes of `batches`, which follow those that have been answered.
+    async fn answer(
+        &self,
+        told: &mut Told,
+        batches: Vec<Result<Taken, Rejection>>,
+        relations: &Relations,
+    ) -> Answer {
+        let first = told.answered;
+        let (answered, mut taken, mut failed) =
+            (first + batches.len() as u64, Vec::new(), Vec::new());
+        for (number, batch) in (first..).zip(batches) {
+            match batch {
+                Ok(batch) => taken.push((number, batch)),
+                Err(rejection) => failed.push((number, rejection)),
+            }
+        }
+        let (saved, unsaved) = self.settle(taken, relations).await;
+        failed.extend(unsaved);
+        failed.sort_by_key(|it| it.0);
+        let failure = |(batch, rejection): (u64, Rejection)| Failure {
+            batch,
+            status: rejection.status.as_u16(),
+            rejection,
+        };
         let mut answer = Answer {
-            answered: first + batches.len() as u64,
+            answered,
+            failed: failed.into_iter().map(failure).collect(),
             ..Answer::default()
         };
-        let mut saving = (Vec::new(), Vec::new());
-        for (number, batch) in (first..).zip(&mut batches) {
-            match batch {
-                Ok(taken) => {
-                    saving.extend(taken.submitted.take().map(|it| (number, it)));
-                    answer.affinity.extend(taken.affinity.take());
-                }
-                Err(rejection) => answer.fail(number, rejection.clone()),
+        for Taken {
+            batch,
+            stream,
+            producer,
+            ..
+        } in saved
+        {
+            let name = batch.head.stream;
+            if told.relations.get(&name) != Some(&stream.id) {
+                told.relations.insert(name.clone(), stream.id);
+                (answer.relations).extend(told.wants_relations.then(|| (name.clone(), stream.id)));
+                answer
+                    .affinity
+                    .insert(name, self.client.affinity(&stream, &producer));
             }
         }
-        let (numbers, submitted) = saving;
-        for (number, outcome) in numbers.into_iter().zip(self.client.settle(submitted).await) {
-            if let Err(refusal) = outcome {
-                answer.fail(number, refusal.into());
-            }
-        }
-        answer.failed.sort_by_key(|it| it.batch);
+        told.answered = answered;
         answer
     }
 }

@@ -1,4 +1,5 @@
-//! Keeps numbered records that have waited in this gateway out of a relation that has taken their name meanwhile.
+//! Keeps numbered records that have waited in this gateway out of a relation that has taken their name meanwhile,
+//! even if they do not [say which they are for](super::binding).
 //!
 //! A producer that hears nothing sends its records to another gateway, which saves them. Numbers count within one
 //! relation, so the copy that it left here would count again in the next relation of that name. The invariant is that
@@ -7,15 +8,14 @@
 //! Bytes wait unseen in the kernel while this process is paused. So it keeps noting that it runs, and dates whatever it
 //! reads just after a pause from before that. A channel's batches may wait anywhere, so they date from its opening.
 
-use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use axum::http::StatusCode;
 use skewproof_control::timing;
-use skewproof_gateway::Client;
+use skewproof_gateway::{Client, Names};
 use skewproof_net::lock;
-use skewproof_query::{Catalog, Stream};
+use skewproof_query::Stream;
 use tokio::time::{Instant, sleep};
 
 use crate::Rejection;
@@ -34,58 +34,38 @@ fn is_long_ago(moment: Instant) -> bool {
 #[derive(Clone)]
 pub(super) struct Came {
     at: Instant,
-    names: Arc<Catalog>,
+    names: Names,
 }
 
 impl Came {
     fn now(client: &Client) -> Self {
         Self {
             at: Instant::now(),
-            names: client.catalog(),
+            names: client.names(),
         }
     }
 
-    /// Fails if a request that has found `stream` after a marker may have been meant for another relation.
-    pub fn check_request(&self, stream: &Stream) -> Result<(), Rejection> {
-        let known = self.names.stream(&stream.name);
-        (known.filter(|_| is_long_ago(self.at))).map_or(Ok(()), |it| check(it.id, stream))
+    /// Fails if a request that has found `stream` may have been meant for another relation.
+    pub fn check_request(&self, client: &Client, stream: &Stream) -> Result<(), Rejection> {
+        match is_long_ago(self.at) {
+            true => check(client, &self.names, stream),
+            false => Ok(()),
+        }
     }
 
     /// The names to which a channel that has just been opened is held.
-    pub async fn channels_names(self, client: &Client) -> ChannelsNames {
+    pub async fn channels_names(self, client: &Client) -> Names {
         // This gateway may have yet to hear of a definition that the producer has just made.
-        let at_opening = match client.fresh_catalog().await {
-            Ok(fresh) if !is_long_ago(self.at) => fresh,
+        match client.fresh_catalog().await {
+            Ok(_) if !is_long_ago(self.at) => client.names(),
             _ => self.names,
-        };
-        ChannelsNames {
-            at_opening,
-            later: BTreeMap::new(),
         }
     }
 }
 
-/// What each name means to a numbered channel.
-pub(super) struct ChannelsNames {
-    at_opening: Arc<Catalog>,
-    /// For the names that came later, the id at its first batch of each.
-    later: BTreeMap<String, u64>,
-}
-
-impl ChannelsNames {
-    /// Fails if the name of `stream` has meant another relation.
-    pub fn check(&mut self, stream: &Stream) -> Result<(), Rejection> {
-        let meant = match self.at_opening.stream(&stream.name) {
-            Some(known) => known.id,
-            None => *self.later.entry(stream.name.clone()).or_insert(stream.id),
-        };
-        check(meant, stream)
-    }
-}
-
-/// Fails unless `stream` is the relation that was `meant`.
-fn check(meant: u64, stream: &Stream) -> Result<(), Rejection> {
-    if stream.id == meant {
+/// Fails if the name of `stream` has meant another relation since the `earlier` names held.
+pub(super) fn check(client: &Client, earlier: &Names, stream: &Stream) -> Result<(), Rejection> {
+    if !client.has_passed_on(earlier, stream) {
         return Ok(());
     }
     let why = format!(

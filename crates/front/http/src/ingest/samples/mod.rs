@@ -20,9 +20,10 @@ use axum::response::{IntoResponse, Response};
 use percent_encoding::percent_decode_str;
 use prost::encoding::{bytes, int64, string};
 use skewproof_gateway::{Client, Via};
-use skewproof_input::Records;
+use skewproof_input::{Records, Refusal};
 use skewproof_query::{Stream, Type};
 use skewproof_security::{Action, User};
+use tokio::time::Instant;
 
 use self::batches::{Batches, Samples};
 use super::{Ingest, check_right};
@@ -211,7 +212,7 @@ impl Ingest {
         let mut body = self.bodies.read(account, expects_continue, body).await?;
         self.check_token(user.as_ref())?;
         let compression = protocol.compression(parts)?;
-        self.client.confirm_names(0).await?;
+        self.client.names_since(Instant::now()).await?;
         let (stream, window) = target(&self.client, &name).ok_or_else(|| {
             let error =
                 format!("\"{name}\" was not made by CREATE STREAM ... WITH (metrics = '1 hour')");
@@ -261,8 +262,12 @@ impl Ingest {
             };
             let records = records.into();
             self.client.check_room(&stream, &records, Via::Request)?;
-            let submitted = self.client.submit_confirmed(records, Via::Request).await?;
-            self.client.settle(vec![submitted]).await.swap_remove(0)?;
+            let altered = || Refusal::Unknown("the stream was altered meanwhile".into());
+            let epoch = self.client.epoch_for(&stream, Instant::now()).await?;
+            let named =
+                (self.client).submit_named(records, epoch.ok_or_else(altered)?, Via::Request);
+            let mut outcomes = self.client.settle_named(vec![named.await?]).await;
+            outcomes.swap_remove(0)?.ok_or_else(altered)?;
         }
         Ok((refused, why))
     }
