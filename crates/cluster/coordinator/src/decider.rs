@@ -55,6 +55,8 @@ struct LastEvents {
     /// The newest full version at that time.
     reviewed: skewproof_control::Version,
     cut: Duration,
+    /// The time between the last two.
+    cuts_apart: Duration,
     /// A claim or a decision took effect.
     decision: Duration,
     membership_change: Duration,
@@ -220,7 +222,7 @@ impl Decider {
             if changes.is_empty() && self.schedule.is_due(now, interval) {
                 cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
             }
-            self.last.cut = now;
+            (self.last.cut, self.last.cuts_apart) = (now, now.saturating_sub(self.last.cut));
             cut.owed_after = self.lag.lost_rows.owed_after.or(self.state.owed_after());
             cuts::add_dependents(&mut cut, &self.state, &self.liveness);
             changes.extend(self.lag.outrun_again(&self.state, &cut));
@@ -256,10 +258,12 @@ impl Decider {
     }
 
     fn next_cut_at(&self) -> Duration {
-        let busy = self
-            .policy
-            .cut_interval
-            .unwrap_or_else(|| cuts::default_interval(&self.state));
+        let busy = self.policy.cut_interval.unwrap_or_else(|| {
+            match self.entered.would_complete(&self.state, &self.positions) {
+                true => cuts::interval_for_commit(&self.state, self.last.cuts_apart),
+                false => cuts::default_interval(&self.state),
+            }
+        });
         let interval = cuts::interval(&self.state, &self.liveness, &self.positions, busy);
         (self.last.cut + interval).max(self.striding.earliest_cut(&self.state, &self.policy))
     }

@@ -79,6 +79,16 @@ pub fn default_interval(state: &ControlState) -> Duration {
     )
 }
 
+/// The time until a cut that completes a commit, if the last two cuts were `apart`. Its client and the readers of
+/// its relations wait for that. So where versions are cheap, two may share the usual time between them.
+pub fn interval_for_commit(state: &ControlState, apart: Duration) -> Duration {
+    let for_workers = TIME_FOR_WORKERS.mul_f64((state.layout.workers.len() as f64).sqrt());
+    match default_interval(state) {
+        MIN_INTERVAL => for_workers.max(MIN_INTERVAL.saturating_sub(apart)),
+        usual => usual,
+    }
+}
+
 /// The views that the newest version's frames are for.
 fn framed(state: &ControlState) -> impl Iterator<Item = &Deployment> {
     state

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use skewproof_control::{Change, ControlState, Cut, StageId};
+use skewproof_control::{Change, ControlState, Cut, Position, StageId};
 
 /// The entering stages that have ended, each with an offset of its partition that is past its end.
 #[derive(Default)]
@@ -12,6 +12,20 @@ impl Entered {
     /// A cut may go so far only after a report of positions, which also says what streams are fed.
     pub fn note(&mut self, stage: StageId, offset: u64) {
         self.0.entry(stage).or_insert(offset);
+    }
+
+    /// Whether a cut of these `positions` would complete a commit.
+    pub fn would_complete(&self, state: &ControlState, positions: &[Position]) -> bool {
+        let is_held = |stage: &StageId| {
+            let ends = self
+                .0
+                .get(stage)
+                .zip(positions.get(stage.partition as usize));
+            ends.is_some_and(|(end, position)| *end <= position.offset)
+        };
+        let mut entering = state.commits.entering().peekable();
+        state.commits.alone().iter().any(is_held)
+            || (entering.peek().is_some() && entering.all(is_held))
     }
 
     /// Holds back the partitions of the entering commits that `cut` would not hold whole. Returns the changes
