@@ -24,8 +24,8 @@ An `ALTER` leaves a text alone if it has the same meaning and compiles to the sa
 | Try the file against every earlier width of its sources | Editing `SELECT a` to `SELECT *` to get a new column would look like no edit. |
 | **Both, and the width from the pin** | Chosen. |
 
-Two things followed. A file that only respells a view is not deployed, but a reader's `*` can keep its source from changing. So `apply` does respell the readers of a view that it is stuck on.
-And the randomized test found that `RENAME TO` gave the relation inside a pin an alias, after which it was no longer known for a pin, and the next `ALTER` pinned it again.
+A file that only respells a view is not deployed, [unless that frees a source](bug-apply-across-folders.md).
+The randomized test found that `RENAME TO` gave the relation inside a pin an alias, after which it was no longer known for a pin, and the next `ALTER` pinned it again.
 
 A first version told the clock's functions apart by having their stand-ins return their names. A read folds those, so a plain view with `now() - INTERVAL '1 hour'` could no longer be created, as a tester (a model) found.
 They return NULL again, and `apply` compares by its text a plain view that can only be bound as a read.
@@ -33,8 +33,3 @@ They return NULL again, and `apply` compares by its text a plain view that can o
 **The tests.** [`test_drawn_alterations.py`](../tests/views/test_drawn_alterations.py) draws `ALTER`s beside PostgreSQL, and rebuilds a second cluster from the dump. [`test_unedited_files.py`](../tests/views/test_unedited_files.py) has small real edits.
 
 **The cost.** An `ALTER` binds and compiles each reader two to four times. A dump's pin that is edited back to a bare `*` cannot be told from the untouched file, so it is not deployed.
-
-**What remains.** A tester (a model) found both, and [`test_known_issues_applying.py`](../tests/known_issues/test_known_issues_applying.py) shows them.
-
-- An edit from `*` to the same columns is deployed only if the same run is stuck on that view's source. So a source in another folder cannot gain a column. 0.2.0 deployed it. A text with fewer `*` than the stored one should be replaced, under the view's present options.
-- After `RENAME TO`, a stale file still moves its view to a new stream of the old name, if another run created that, or if the files define both. The likely cure is to refuse any replacement by `apply` that gives up a trimmed stream.

@@ -12,6 +12,7 @@
 | wide-doubles | embedded | a folder | It has only a view that lists 64 doubles. |
 | plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
 | replacement | embedded | a folder | It has only the definitions of `stored_replacement.py`. |
+| metrics | embedded | a folder | It has only a stream of metrics, and a rate over its whole window. |
 | taken-over | embedded | a folder | Only by name, for format 27. It goes on with `26-replacement`. |
 | sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
@@ -29,7 +30,7 @@ from support.fixtures import FIXTURES, FLAGS, Facts, pack, unpacked
 from support.harness import Cluster, Kafka, eventually
 from support.receivers import serving
 
-KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans", "replacement", "sinks"]
+KINDS = ["short", "long", "kafka", "frozen", "doubles", "wide-doubles", "plans", "replacement", "metrics", "sinks"]
 # Enough for three snapshots, after which the embedded log deletes its first file.
 ENTRIES_TO_TRIM = 6500
 
@@ -81,6 +82,11 @@ def write(kind: str, directory: Path) -> Facts:
     if kind == "wide-doubles":
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill_wide(cluster)
+            return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
+    if kind == "metrics":
+        with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
+            cluster.sql("CREATE STREAM samples WITH (metrics = '5 minutes')")
+            cluster.sql("CREATE MATERIALIZED VIEW rates AS SELECT value FROM rate(samples, 'n', INTERVAL '5 minutes')")
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
     if kind == "taken-over":
         with unpacked("26-replacement", directory) as stored, stored.cluster as cluster:

@@ -70,8 +70,37 @@ def test_a_new_column_reaches_a_view_whose_file_asks_for_it(cluster: Cluster) ->
 def test_a_reader_is_respelled_if_its_source_needs_that(cluster: Cluster) -> None:
     script = "CREATE MATERIALIZED VIEW source AS SELECT {} FROM t; CREATE MATERIALIZED VIEW reader AS SELECT {} FROM source"
     cluster.sql(script.format("k", "*"))
-    assert needed(cluster, script.format("k", "k")) == []
     assert [it.split()[5] for it in needed(cluster, script.format("k, c", "k"))] == ["reader", "source"]
+
+
+@pytest.mark.parametrize(
+    ("kind", "old", "new", "change"),
+    [
+        ("MATERIALIZED VIEW", "SELECT * FROM sums", "SELECT k, n FROM sums", "widen"),
+        ("VIEW", "SELECT * FROM sums", "SELECT k, n FROM sums", "widen"),
+        ("VIEW", "SELECT c FROM sums, t WHERE n = 1", "SELECT t.c FROM sums, t WHERE n = 1", "widen"),
+        ("VIEW", "WITH w AS (SELECT k, a FROM parts) SELECT k FROM w", "WITH w AS (SELECT k FROM parts) SELECT k FROM w", "drop"),
+    ],
+)
+def test_an_edit_that_only_frees_a_source_is_deployed(cluster: Cluster, kind: str, old: str, new: str, change: str) -> None:
+    sums = "CREATE OR REPLACE MATERIALIZED VIEW sums AS SELECT k, count(*) AS n {} FROM parts GROUP BY k"
+    statement = {"widen": sums.format(", max(k) AS c"), "drop": "ALTER STREAM parts DROP COLUMN a"}[change]
+    cluster.sql(f"CREATE STREAM parts (k INT, a INT); {sums.format('')}; CREATE {kind} freeing AS {old}")
+    try:
+        with pytest.raises(psycopg.errors.DependentObjectsStillExist):
+            cluster.sql(statement)
+        [replacing] = needed(cluster, f"CREATE {kind} freeing AS {new}")
+        cluster.sql(replacing)
+        cluster.sql(statement)
+        assert needed(cluster, f"CREATE {kind} freeing AS {new}") == []
+    finally:
+        cluster.sql("DROP STREAM parts CASCADE FORCE")
+
+
+def test_an_option_beside_such_an_edit_starts_nothing_again(cluster: Cluster) -> None:
+    cluster.sql("CREATE MATERIALIZED VIEW optional AS SELECT * FROM t")
+    edited = "CREATE MATERIALIZED VIEW optional WITH (history = 'retained') AS SELECT k, c FROM t"
+    assert [it.split()[0] for it in needed(cluster, edited)] == ["ALTER", "CREATE"]
 
 
 def test_a_stream_of_metrics_takes_no_other_views_place(cluster: Cluster) -> None:
@@ -84,11 +113,28 @@ def test_a_stream_of_metrics_takes_no_other_views_place(cluster: Cluster) -> Non
     assert needed(cluster, samples) == []
 
 
-def test_files_that_have_missed_a_renaming_empty_no_view(cluster: Cluster) -> None:
-    script = "CREATE STREAM events (k INT); CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM events e"
-    cluster.sql(script)
-    cluster.sql("ALTER STREAM events RENAME TO old_events")
-    with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="no file defines"):
-        needed(cluster, script)
-    assert needed(cluster, script.replace("events", "old_events")) == []
-    assert len(needed(cluster, f"CREATE STREAM old_events (k INT); {script}")) == 2
+@pytest.mark.parametrize("kind", ["VIEW", "MATERIALIZED VIEW"])
+@pytest.mark.parametrize("alias", ["", "e"])
+def test_files_that_have_missed_a_renaming_empty_no_view(cluster: Cluster, kind: str, alias: str) -> None:
+    stream, view = "CREATE STREAM events (k INT)", f"CREATE {kind} total AS SELECT count(*) FROM events {alias}"
+    present, other = stream.replace("events", "oldest"), stream.replace("events", "others")
+
+    def refuses(script: str) -> None:
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match='"oldest", which was called "events"'):
+            needed(cluster, script)
+
+    cluster.sql(f"{stream}; {view}")
+    cluster.sql("ALTER STREAM events RENAME TO older")
+    cluster.sql("ALTER STREAM older RENAME TO oldest")
+    try:
+        refuses(f"{stream}; {view}")
+        refuses(f"{stream}; {present}; {view}")
+        cluster.sql(stream)
+        refuses(view)
+        refuses(f"{view} WHERE k > 0")
+        assert needed(cluster, view.replace("events", "oldest")) == []
+        assert len(needed(cluster, f"{other}; {view.replace('events', 'others')}")) == 2
+        cluster.sql(view.replace("CREATE", "CREATE OR REPLACE"))
+        assert needed(cluster, view) == []
+    finally:
+        cluster.sql("DROP STREAM IF EXISTS events, oldest CASCADE FORCE")

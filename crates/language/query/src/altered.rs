@@ -31,6 +31,8 @@ pub struct Past {
     pub marks: Marks,
     /// If its retention has been made longer: records that were logged before this time may be gone.
     pub kept_since_micros: Option<i64>,
+    /// The names that it had before `RENAME TO`, oldest first. Format 27 kept none.
+    pub names: Vec<String>,
 }
 
 /// Only those notes can show that a recent range needs no trimmed record.

@@ -12,12 +12,14 @@ use crate::plan::{Environment, Plan, Relation, Source};
 use crate::syntax::quoted;
 use crate::{SqlError, Stream, Type, Value, View, syntax, tokens};
 
+/// Those of a stream of samples, and of its view.
+pub(crate) const COLUMNS: [&str; 4] = ["ts", "name", "labels", "value"];
 /// The view of samples drops old ones in this many steps for each window.
 const STEPS: i64 = 12;
 /// An interval ends this long before now, since later samples may be on their way. By default Prometheus keeps
 /// one for up to 5 s, and its time is that at which its scrape began.
-const DELAY_SECONDS: i64 = 9;
-/// A window of release 0.2.0 lacks the delay. An interval of this length, which that hardly changes, may still take all of it.
+pub(crate) const DELAY_SECONDS: i64 = 9;
+/// A user's own window may lack the delay. An interval of this length, which that hardly changes, may still take all of it.
 const LONG_SECONDS: i64 = 60 * DELAY_SECONDS;
 /// A bucket whose `le` is not such a number is ignored, as in Prometheus. None of these is too large for a double.
 const BOUND: &str = "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9]{1,40})([eE][+-]?[0-9]{1,2})?\
@@ -27,20 +29,27 @@ const BOUND: &str = "^[+-]?([Ii]nf(inity)?|([0-9]{1,40}([.][0-9]{0,40})?|[.][0-9
 /// They say IF NOT EXISTS so that a dump of every definition can be run again.
 pub(crate) fn definitions(name: &str, micros: i64) -> [(String, String); 2] {
     let sent = format!("{name}_sent");
-    let (view, stream, step) = (quoted(name), quoted(&sent), micros / STEPS);
+    let (view, stream) = (quoted(name), quoted(&sent));
     let create_stream = format!(
         "CREATE STREAM IF NOT EXISTS {stream} (ts TIMESTAMPTZ NOT NULL, name TEXT NOT NULL, labels TEXT NOT NULL, \
          value DOUBLE PRECISION) WITH (retention = '{} seconds')",
         micros / 500_000
     );
-    let create_view = format!(
-        "CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS SELECT ts, name, labels::jsonb AS labels, max(value) AS value \
+    let query = window_query(&sent, micros, DELAY_SECONDS);
+    let create_view = format!("CREATE MATERIALIZED VIEW IF NOT EXISTS {view} AS {query}");
+    [(sent, create_stream), (name.into(), create_view)]
+}
+
+/// The query of a view that keeps the samples of the stream `sent` for `micros`, and `more_seconds`.
+pub(crate) fn window_query(sent: &str, micros: i64, more_seconds: i64) -> String {
+    let (stream, step) = (quoted(sent), micros / STEPS);
+    format!(
+        "SELECT ts, name, labels::jsonb AS labels, max(value) AS value \
          FROM {stream} WHERE ts >= date_bin('{} seconds', now(), TIMESTAMP '2000-01-01') - INTERVAL '{} seconds' \
          GROUP BY ts, name, {stream}.labels",
         (step / 1_000_000).max(1),
-        micros / 1_000_000 + DELAY_SECONDS
-    );
-    [(sent, create_stream), (name.into(), create_view)]
+        micros / 1_000_000 + more_seconds
+    )
 }
 
 /// The window that `CREATE STREAM ... WITH (metrics = ...)` asks for, if it has that option.
@@ -240,8 +249,9 @@ fn literal(text: &str) -> String {
 
 /// Each counter's labels, and its growth in the `seconds` up to [`DELAY_SECONDS`] ago over `divisor`.
 ///
-/// A fall is a reset to zero, unless over half is left within a second. That is two senders' scrapes, which have
-/// overtaken one another.
+/// A fall is a reset to zero, unless it is two senders' scrapes that have overtaken one another. It is that if over
+/// half is left within 0.9 s. If nine tenths are left within a scrape's default timeout, it is *doubtful*. Doubtful
+/// falls are resets unless their steps are shorter than the series' mean, which one sender's restarts never are.
 ///
 /// As in Prometheus, the growth between the first and the last sample is stretched over the whole range if they lie
 /// near its ends, and otherwise by one interval, but never back to below zero. A view cannot compute with the clock,
@@ -251,11 +261,14 @@ fn literal(text: &str) -> String {
 /// an upper bound, which would keep every sample twice more.
 fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> String {
     let (metric, start) = (literal(metric), seconds + DELAY_SECONDS as f64);
+    let is_slow = "ts >= earlier_ts + INTERVAL '0.9 seconds'";
+    let is_near = "value > earlier * 0.9::float8 AND ts < earlier_ts + INTERVAL '10 seconds'";
     format!(
         "WITH pairs AS (SELECT series, ts, CASE WHEN earlier_ts IS NULL THEN value END AS first, \
                  extract(epoch FROM ts - earlier_ts)::float8 AS sampled, \
-                 CASE WHEN value < earlier AND (value <= earlier / 2 OR ts >= earlier_ts + INTERVAL '0.9 seconds') \
-                     THEN value ELSE value - earlier END AS growth \
+                 CASE WHEN value < earlier AND (value <= earlier / 2 OR {is_slow} AND NOT ({is_near})) \
+                     THEN value ELSE value - earlier END AS growth, \
+                 CASE WHEN value < earlier AND {is_slow} AND {is_near} THEN earlier END AS doubtful \
              FROM (SELECT series, ts, value, lag(ts) OVER w AS earlier_ts, lag(value) OVER w AS earlier \
                  FROM (SELECT labels::text AS series, ts, value FROM {samples} \
                      WHERE name = {metric} AND abs(value) < 'Infinity' AND ts > now() - INTERVAL '{start} seconds') AS recent \
@@ -265,9 +278,12 @@ fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> Stri
              / {divisor}::float8 AS value \
          FROM (SELECT series, first, growth, growth / 2 * CASE WHEN sampled * (1 + 2.2::float8 / steps) >= {seconds} \
                  THEN {seconds}::float8 / sampled - 1 ELSE 1::float8 / steps END AS margin \
-             FROM (SELECT series, min(first) AS first, sum(steps) AS steps, sum(sampled) AS sampled, sum(growth) AS growth \
-                 FROM (SELECT series, first, CASE WHEN first IS NULL THEN 1 END AS steps, sampled, growth FROM pairs \
-                     UNION ALL SELECT series, NULL, -1, -sampled, -growth FROM pairs WHERE first IS NULL AND ts > now() - INTERVAL '{DELAY_SECONDS} seconds') AS signed \
+             FROM (SELECT series, min(first) AS first, sum(steps) AS steps, sum(sampled) AS sampled, \
+                     sum(growth) + CASE WHEN sum(CASE WHEN doubtful IS NOT NULL THEN sampled END) * sum(steps) \
+                         >= 0.8::float8 * sum(sampled) * sum(CASE WHEN doubtful IS NOT NULL THEN steps END) \
+                         THEN sum(doubtful) ELSE 0 END AS growth \
+                 FROM (SELECT series, first, CASE WHEN first IS NULL THEN 1 END AS steps, sampled, growth, doubtful FROM pairs \
+                     UNION ALL SELECT series, NULL, -1, -sampled, -growth, -doubtful FROM pairs WHERE first IS NULL AND ts > now() - INTERVAL '{DELAY_SECONDS} seconds') AS signed \
                  GROUP BY series HAVING sum(steps) > 0) AS counters) AS stretched"
     )
 }

@@ -4,19 +4,19 @@
 //! Nothing is ever dropped, so what the script does not name stays as it is.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::ControlFlow;
 
-use sqlparser::ast::{self, SqlOption};
+use sqlparser::ast::SqlOption;
 
 use super::destination::shown;
 use super::former_names::with_former_names;
+use super::outdated::{replacing_text, widened};
 use super::stream_text::StreamText;
-use super::unedited::{Likeness, likeness};
+use super::unedited::{Likeness, Sources, likeness};
 use super::{Catalog, Define, PlainText, SinkStatement, view_definition};
 use crate::definition::{Definition, ViewDefinition};
 use crate::{
     OUTBOX, SqlError, Stream, View, ViewOptions, contain_definition, metrics, options,
-    quote_identifier, syntax, time_windows, tokens, walk, within_effort,
+    quote_identifier, tokens, within_effort,
 };
 
 /// A statement for each thing that users have created, by kind and then by name.
@@ -57,8 +57,6 @@ struct Wanted {
     definition: Definition,
     /// If it is the view of a stream of metrics, the name of that stream.
     samples: Option<String>,
-    /// Whether the stored view must take its text, even if that means the same.
-    needs_its_words: bool,
 }
 
 /// The statements that give `catalog` every definition in `script`, in an order in which they can be run.
@@ -80,22 +78,17 @@ pub fn statements_for(
             return Err(SqlError::new("42501", why));
         }
     }
-    check_for_renamed_streams(catalog, &wanted)?;
     let mut waiting = sources_first(wanted)?;
     let (mut trial, mut statements) = (catalog.clone(), Vec::new());
-    let mut settled = Vec::new();
     // A view can lose a column only after its readers have, so those that fail are tried again while any other succeeds.
     while !waiting.is_empty() {
         let (before, mut errors) = (waiting.len(), Vec::new());
         for wanted in std::mem::take(&mut waiting) {
             check_time()?;
             match within_effort(|| contain_definition(|| wanted.try_on(&trial))) {
-                Ok(change) => {
-                    if let Some((sql, after)) = change {
-                        statements.push(sql);
-                        trial = after;
-                    }
-                    settled.push(wanted);
+                Ok((needed, after)) => {
+                    statements.extend(needed);
+                    trial = after;
                 }
                 Err(error) => {
                     let message = format!("{}: {}", wanted.name()?.1, error.message);
@@ -104,22 +97,6 @@ pub fn statements_for(
                 }
             }
         }
-        if waiting.len() < before {
-            continue;
-        }
-        // A reader's text may keep its source from changing, as `*` does, and its file may have mended that.
-        let stuck = BTreeSet::from_iter(
-            waiting
-                .iter()
-                .filter_map(|it| Some(it.name().ok()?.1.to_owned())),
-        );
-        let readers = settled.extract_if(.., |it| {
-            !it.needs_its_words && !it.sources().is_disjoint(&stuck)
-        });
-        waiting.extend(readers.map(|it| Wanted {
-            needs_its_words: true,
-            ..it
-        }));
         if waiting.len() == before {
             // A missing relation is likely to be the result of another error.
             errors.sort_by_key(|it| it.code == "42P01");
@@ -142,68 +119,38 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
                 sql,
                 definition,
                 samples: None,
-                needs_its_words: false,
             }),
         }
     }
     Ok(())
 }
 
-/// Fails if a view would give up a stream or a table that the script lacks, for one that the script creates. That
-/// is what a file looks like after `RENAME TO`, and the view might never get its rows back.
-fn check_for_renamed_streams(catalog: &Catalog, all: &[Wanted]) -> Result<(), SqlError> {
-    let streams = all.iter().filter_map(|it| match &it.definition {
-        Definition::Stream { name, .. } => Some(name),
-        _ => None,
-    });
-    let (known, new): (BTreeSet<_>, BTreeSet<_>) =
-        streams.partition(|it| catalog.stream(it).is_some());
-    for wanted in (all.iter()).filter(|it| !new.is_empty() && it.samples.is_none()) {
-        let (name, reads) = (wanted.name()?.1, wanted.sources());
-        let stored = match (
-            &wanted.definition,
-            catalog.view(name),
-            catalog.plain_view(name),
-        ) {
-            (Definition::View(_), Some(old), _) => view_definition(&old.sql),
-            (Definition::PlainView(_), _, Some(old)) => old.definition(),
-            _ => continue,
+/// Fails if the view `stored` would give up a stream or a table, for whatever has taken an earlier name of that.
+/// Its `file` has then missed a `RENAME TO`, and the view might never get its rows back.
+fn check_names(
+    catalog: &Catalog,
+    stored: &ViewDefinition,
+    file: &ViewDefinition,
+) -> Result<(), SqlError> {
+    let (before, after) = (Sources::of(&stored.query), Sources::of(&file.query));
+    for given_up in before.names.difference(&after.names) {
+        let Some(stream) = catalog.stream(given_up) else {
+            continue;
         };
-        let read = stored.map_or_else(|_| BTreeSet::new(), |it| Sources::of(&it.query));
-        let given_up = (read.difference(&reads))
-            .find(|it| catalog.stream(it).is_some() && !known.contains(it));
-        if let Some((old, new)) = given_up.zip(reads.iter().find(|it| new.contains(it))) {
+        // The alias that a renaming leaves in a text is all that format 27 kept of a name.
+        let aliases = before.aliases.iter().filter(|(of, _)| of == given_up);
+        let mut earlier = stream.past.names.iter().chain(aliases.map(|(_, it)| it));
+        if let Some(name) =
+            earlier.find(|it| after.names.contains(*it) && !before.names.contains(*it))
+        {
             let why = format!(
-                "{name}: it reads \"{old}\", which no file defines, and would read a new, empty \"{new}\" instead. \
-                 If one was renamed, give the files its present name. Otherwise create \"{new}\" first"
+                "it reads \"{given_up}\", which was called \"{name}\", and its file still has that name. \
+                 Give the file the present one. If the view should read the new \"{name}\", run CREATE OR REPLACE yourself"
             );
             return Err(SqlError::new("55000", why));
         }
     }
     Ok(())
-}
-
-/// The names that a query may use for relations.
-struct Sources(BTreeSet<String>);
-
-impl Sources {
-    fn of(query: &ast::Query) -> BTreeSet<String> {
-        let mut sources = Self(BTreeSet::new());
-        let _ = walk::nodes(query, &mut sources);
-        sources.0
-    }
-}
-
-impl ast::Visitor for Sources {
-    type Break = ();
-
-    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
-        let subquery = time_windows::as_subquery(factor).ok().flatten();
-        if let ast::TableFactor::Table { name, .. } = factor {
-            self.0.extend(syntax::relation_name(name));
-        }
-        subquery.map_or(ControlFlow::Continue(()), |it| walk::nodes(&it, self))
-    }
 }
 
 /// Puts each statement after those for what it reads, since a reader would hold its source to the old columns.
@@ -262,36 +209,44 @@ impl Wanted {
 
     fn sources(&self) -> BTreeSet<String> {
         match &self.definition {
-            Definition::View(view) | Definition::PlainView(view) => Sources::of(&view.query),
+            Definition::View(view) | Definition::PlainView(view) => Sources::of(&view.query).names,
             Definition::Sink(SinkStatement::Create { view, .. }) => [view.clone()].into(),
             _ => BTreeSet::new(),
         }
     }
 
-    /// The statement that `catalog` needs, if any, and the catalog after it.
-    fn try_on(&self, catalog: &Catalog) -> Result<Option<(String, Catalog)>, SqlError> {
-        let Some(sql) = self.statement(catalog)? else {
-            return Ok(None);
-        };
-        let mut after = catalog.clone();
-        let defined = after.apply(&sql)?;
-        let begun = after
-            .replacements()
-            .iter()
-            .find(|it| Some(it.id()) == defined.replacement);
-        let after = begun
-            .and_then(|it| after.after_replacement(it))
-            .unwrap_or(after);
+    /// The statements that `catalog` needs, and the catalog after them.
+    fn try_on(&self, catalog: &Catalog) -> Result<(Vec<String>, Catalog), SqlError> {
+        let (mut statements, mut after) = (self.statements(catalog)?, catalog.clone());
+        for sql in &statements {
+            let defined = after.apply(sql)?;
+            let mut begun = after.replacements().iter();
+            let begun = begun.find(|it| Some(it.id()) == defined.replacement);
+            after = (begun.and_then(|it| after.after_replacement(it))).unwrap_or(after);
+        }
         let (is_sink, name) = self.name()?;
-        let is_needless = is_sink && after.sinks.get(name) == catalog.sinks.get(name);
-        Ok((!is_needless).then_some((sql, after)))
+        if is_sink && after.sinks.get(name) == catalog.sinks.get(name) {
+            statements.clear();
+        }
+        Ok((statements, after))
     }
 
-    fn statement(&self, catalog: &Catalog) -> Result<Option<String>, SqlError> {
+    fn statements(&self, catalog: &Catalog) -> Result<Vec<String>, SqlError> {
         let name = self.name()?.1;
         match &self.definition {
             Definition::Stream { .. } if let Some(old) = catalog.stream(name) => {
-                self.check_stream(old).map(|()| None)
+                self.check_stream(old).map(|()| Vec::new())
+            }
+            Definition::View(new)
+                if self.samples.is_none()
+                    && let Some(wide) = widened(catalog, new) =>
+            {
+                let wide = Self {
+                    sql: super::readers::statement(name, &wide)?,
+                    definition: Definition::View(wide),
+                    samples: None,
+                };
+                wide.statements(catalog)
             }
             Definition::View(new)
                 if let Some(old) = catalog.view(name).filter(|it| it.table().is_none()) =>
@@ -299,12 +254,12 @@ impl Wanted {
                 self.change_view(catalog, new, old)
             }
             Definition::PlainView(new) if let Some(old) = catalog.plain_view(name) => {
-                let is_replaced = match likeness(catalog, &old.definition()?, new) {
-                    Likeness::Unedited => false,
-                    Likeness::Respelled => self.needs_its_words,
-                    Likeness::Edited => true,
-                };
-                is_replaced.then(|| self.replacing("VIEW")).transpose()
+                let stored = old.definition()?;
+                check_names(catalog, &stored, new)?;
+                match likeness(catalog, &stored, new) {
+                    Likeness::Unedited => Ok(Vec::new()),
+                    Likeness::Loosened | Likeness::Edited => Ok(vec![self.replacing("VIEW")?]),
+                }
             }
             Definition::Sink(SinkStatement::Create { view, options, .. })
                 if let Some(old) = catalog.sinks.get(name) =>
@@ -313,14 +268,11 @@ impl Wanted {
                     let why = format!("the sink follows \"{}\": drop it first", old.view);
                     return Err(SqlError::new("55000", why));
                 }
-                let options = list(options);
-                Ok(Some(format!(
-                    "ALTER SINK {} SET ({options})",
-                    quote_identifier(name)
-                )))
+                let (name, options) = (quote_identifier(name), list(options));
+                Ok(vec![format!("ALTER SINK {name} SET ({options})")])
             }
-            Definition::Sink(_) => Ok(Some(self.sql.clone())),
-            _ => super::Steps::is_free(catalog, name, false).map(|_| Some(self.sql.clone())),
+            Definition::Sink(_) => Ok(vec![self.sql.clone()]),
+            _ => super::Steps::is_free(catalog, name, false).map(|_| vec![self.sql.clone()]),
         }
     }
 
@@ -342,23 +294,20 @@ impl Wanted {
         catalog: &Catalog,
         new: &ViewDefinition,
         old: &View,
-    ) -> Result<Option<String>, SqlError> {
-        let (likeness, present) = (
-            likeness(catalog, &view_definition(&old.sql)?, new),
-            catalog.options(old.id),
-        );
+    ) -> Result<Vec<String>, SqlError> {
+        let (stored, present) = (view_definition(&old.sql)?, catalog.options(old.id));
+        let likeness = likeness(catalog, &stored, new);
         if let Some(samples) = &self.samples {
             if !is_view_of_samples(old, samples) {
-                return super::Steps::is_free(catalog, &old.name, false).map(|_| None);
+                return super::Steps::is_free(catalog, &old.name, false).map(|_| Vec::new());
             }
             // Its file has no place for the view's options, so they stay.
-            return (likeness == Likeness::Edited)
-                .then(|| super::outdated::replacing_text(new.clone(), present))
-                .transpose();
+            let edit = (likeness == Likeness::Edited).then(|| replacing_text(new.clone(), present));
+            return edit.into_iter().collect();
         }
-        // The options of a respelled view have been seen to by then, so that none makes it start again.
-        if likeness == Likeness::Edited || likeness == Likeness::Respelled && self.needs_its_words {
-            return self.replacing("MATERIALIZED VIEW").map(Some);
+        check_names(catalog, &stored, new)?;
+        if likeness == Likeness::Edited {
+            return Ok(vec![self.replacing("MATERIALIZED VIEW")?]);
         }
         // As in a replacement, these two stay unless they are named.
         let ViewOptions {
@@ -376,7 +325,13 @@ impl Wanted {
             quote_identifier(&old.name),
             list(&options::changes(present, wanted)),
         );
-        Ok((wanted != present).then(|| format!("ALTER MATERIALIZED VIEW {name} SET ({changes})")))
+        let altering = format!("ALTER MATERIALIZED VIEW {name} SET ({changes})");
+        let mut statements = Vec::from_iter((wanted != present).then_some(altering));
+        // Its options have been seen to by then, so that none makes it start again.
+        if likeness == Likeness::Loosened {
+            statements.push(self.replacing("MATERIALIZED VIEW")?);
+        }
+        Ok(statements)
     }
 
     /// Its text, with `OR REPLACE` and without `IF NOT EXISTS`.
@@ -389,5 +344,5 @@ impl Wanted {
 /// Whether `view` is what `CREATE STREAM ... WITH (metrics = ...)` made beside the stream `samples`, for some window.
 fn is_view_of_samples(view: &View, samples: &str) -> bool {
     let columns = view.columns.iter().map(|it| it.name.as_str());
-    view.streams().all(|it| it.name == samples) && columns.eq(["ts", "name", "labels", "value"])
+    view.streams().all(|it| it.name == samples) && columns.eq(metrics::COLUMNS)
 }

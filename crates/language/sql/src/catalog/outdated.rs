@@ -7,10 +7,11 @@ use std::sync::Arc;
 
 use super::meaning::apart;
 use super::replace::Replace;
+use super::unedited::{Likeness, Sources, likeness};
 use super::{Catalog, view_definition};
 use crate::compile::in_form_of;
 use crate::definition::ViewDefinition;
-use crate::{Refinement, SqlError, View, ViewOptions};
+use crate::{Refinement, SqlError, View, ViewOptions, metrics, tokens};
 
 /// The materialized views that statements have named: neither tables nor inner views.
 pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
@@ -25,7 +26,30 @@ pub fn renewing_text(catalog: &Catalog, view: &Arc<View>) -> Result<String, SqlE
         name: view.name.clone(),
         ..view_definition(&view.sql)?
     };
+    let text = widened(catalog, &text).unwrap_or(text);
     replacing_text(text, catalog.options(view.id))
+}
+
+/// The view of samples that this release makes, if `text` is the one that 0.2.0 made, whose window is too short.
+pub(super) fn widened(catalog: &Catalog, text: &ViewDefinition) -> Option<ViewDefinition> {
+    let sent = catalog.stream(Sources::of(&text.query).names.first()?)?;
+    let has_samples = sent
+        .columns
+        .iter()
+        .map(|it| &it.name)
+        .take(4)
+        .eq(metrics::COLUMNS);
+    let micros = sent.retention_micros.filter(|_| has_samples)? / 2;
+    let with_delay = |seconds| {
+        Some(ViewDefinition {
+            query: tokens::query(&metrics::window_query(&sent.name, micros, seconds))
+                .ok()?
+                .into(),
+            ..text.clone()
+        })
+    };
+    let is_short = likeness(catalog, text, &with_delay(0)?) != Likeness::Edited;
+    with_delay(metrics::DELAY_SECONDS).filter(|_| is_short)
 }
 
 /// The statement that replaces a view with `text`, under these options.
@@ -42,6 +66,9 @@ pub(super) fn replacing_text(
 pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     if !view.is_earlier() {
         return None;
+    }
+    if view_definition(&view.sql).is_ok_and(|it| widened(catalog, &it).is_some()) {
+        return Some("its window must now be longer, for samples that are on their way".into());
     }
     match is_as_compiled_now(catalog, view) {
         Ok(true) => None,

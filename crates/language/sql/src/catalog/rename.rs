@@ -28,11 +28,13 @@ pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog
         if let Some(stream) = next.streams.remove(old) {
             let mut text = StreamText::of(&stream)?;
             text.name = name.clone();
-            let stream = Stream {
+            let mut stream = Stream {
                 sql: text.to_string(),
                 name: text.name,
                 ..Stream::clone(&stream)
             };
+            stream.past.names.retain(|it| it != old && it != name);
+            stream.past.names.push(old.clone());
             next.streams.insert(name.clone(), Arc::new(stream));
         }
         if let Some(ids) = next.former_ids.remove(old) {

@@ -19,10 +19,10 @@ use crate::{Column, syntax, walk};
 /// How a file's definition stands to the stored one.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Likeness {
-    /// It is the stored text, or what that was before an `ALTER`.
+    /// It means the stored view, and asks no less of its sources.
     Unedited,
-    /// It means the same in other words.
-    Respelled,
+    /// It means the same, but would let a source change where the stored text does not, as with a list for `*`.
+    Loosened,
     Edited,
 }
 
@@ -38,12 +38,12 @@ pub(super) fn likeness(
         return Likeness::Edited;
     };
     let compiled = plans(catalog, &stored.query);
+    let (pins, mut narrowed) = (Pins::of(catalog, &stored.query), file.clone());
     if Meaning::of(catalog, file).is_ok_and(|it| it == meant)
         && plans(catalog, &file.query) == compiled
     {
-        return Likeness::Respelled;
+        return pins.likeness_of_equals(&stored.query, &file.query);
     }
-    let (pins, mut narrowed) = (Pins::of(catalog, &stored.query), file.clone());
     for (name, width) in &pins.widths {
         let columns = catalog.streams[name].declared_columns()[..*width].iter();
         let pin = columns.map(|it| {
@@ -71,8 +71,84 @@ pub(super) fn likeness(
         })
         && plans(catalog, &narrowed.query) == compiled;
     match is_unedited {
-        true => Likeness::Unedited,
+        true => pins.likeness_of_equals(&stored.query, &file.query),
         false => Likeness::Edited,
+    }
+}
+
+/// The names that a query may use for relations and for columns, apart from those in its pins' lists.
+#[derive(Default)]
+pub(super) struct Sources {
+    pub names: BTreeSet<String>,
+    /// Each relation that is written as a rewriting does, with its alias.
+    pub aliases: BTreeSet<(String, String)>,
+    /// Each column's name, and whether it stands without a relation's.
+    columns: BTreeSet<(String, bool)>,
+    /// How many of the next expressions are a pin's.
+    pinned: usize,
+}
+
+impl Sources {
+    pub fn of(query: &ast::Query) -> Self {
+        let mut sources = Self::default();
+        let ControlFlow::Continue(()) = walk::nodes(&written_out(query), &mut sources);
+        sources
+    }
+}
+
+/// `query` with subqueries for its windows and its functions for metrics, as after an `ALTER`.
+fn written_out(query: &ast::Query) -> ast::Query {
+    let mut query = query.clone();
+    redirect(&mut query, "", "", None);
+    query
+}
+
+/// The relation of `factor` if that is a pin, and the name and the value of each column.
+fn pin_of(factor: &ast::TableFactor) -> Option<(String, Vec<(String, &ast::Expr)>)> {
+    let ast::TableFactor::Derived { subquery, .. } = factor else {
+        return None;
+    };
+    let (ast::TableFactor::Table { name, .. }, items) = as_pin(subquery)? else {
+        return None;
+    };
+    // A rewriting always writes the schema.
+    let relation = syntax::relation_name(name)
+        .ok()
+        .filter(|_| name.0.len() > 1)?;
+    Some((relation, items))
+}
+
+impl ast::Visitor for Sources {
+    type Break = std::convert::Infallible;
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
+        if let ast::TableFactor::Table { name, alias, .. } = factor
+            && let Ok(relation) = syntax::relation_name(name)
+        {
+            let alias = alias.iter().filter(|_| name.0.len() > 1);
+            (self.aliases).extend(alias.map(|it| (relation.clone(), syntax::name(&it.name))));
+            self.names.insert(relation);
+        } else if let Some((_, items)) = pin_of(factor) {
+            self.pinned = items
+                .iter()
+                .filter_map(|it| syntax::bare_name(it.1))
+                .count();
+        }
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_expr(&mut self, expr: &ast::Expr) -> ControlFlow<Self::Break> {
+        match expr {
+            ast::Expr::Identifier(_) if self.pinned > 0 => self.pinned -= 1,
+            ast::Expr::Identifier(it) => {
+                (self.columns).extend([true, false].map(|is_bare| (syntax::name(it), is_bare)));
+            }
+            ast::Expr::CompoundIdentifier(parts) => {
+                (self.columns).extend(parts.last().map(|it| (syntax::name(it), false)));
+            }
+            _ => {}
+        }
+        ControlFlow::Continue(())
     }
 }
 
@@ -98,6 +174,24 @@ impl<'a> Pins<'a> {
         let ControlFlow::Continue(()) = walk::nodes(query, &mut pins);
         pins
     }
+
+    /// That of a `file` which means what the `stored` text with these pins does. A source cannot lose a column that
+    /// a reader names, gain one whose name it uses bare, or change at all under `*`.
+    fn likeness_of_equals(&self, stored: &ast::Query, file: &ast::Query) -> Likeness {
+        let [before, after] = [stored, file].map(|it| Sources::of(it).columns);
+        let is_renamed = |name: &String| {
+            self.renamed
+                .iter()
+                .any(|(old, now)| old == name && now != name)
+        };
+        let has_fewer_names = before.difference(&after).any(|(name, _)| !is_renamed(name));
+        match has_fewer_names
+            || unnamed_uses(&written_out(file)) < unnamed_uses(&written_out(stored))
+        {
+            true => Likeness::Loosened,
+            false => Likeness::Unedited,
+        }
+    }
 }
 
 impl ast::Visitor for Pins<'_> {
@@ -114,12 +208,8 @@ impl ast::Visitor for Pins<'_> {
     }
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
-        // A rewriting always writes the schema.
-        if let ast::TableFactor::Derived { subquery, .. } = factor
-            && let Some((ast::TableFactor::Table { name, .. }, items)) = as_pin(subquery)
-            && name.0.len() > 1
-            && let Some(stream) =
-                (syntax::relation_name(name).ok()).and_then(|it| self.catalog.stream(&it))
+        if let Some((relation, items)) = pin_of(factor)
+            && let Some(stream) = self.catalog.stream(&relation)
         {
             let width = self.widths.entry(stream.name.clone()).or_default();
             for (old, now) in items
