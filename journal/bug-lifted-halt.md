@@ -8,6 +8,17 @@
 
 **The test.** `test_a_stream_after_a_lifted_halt_inherits_nothing_from_a_lost_one` in [`test_identity.py`](../tests/recovery/test_identity.py).
 
-**What remains.** A lost `ADD COLUMN` leaves its slot to the next one, which then shows the lost column's values. [A test](../tests/known_issues/test_known_issues_lifted_halt.py) shows it, and no fix has been tried.
-Slots cannot be skipped blindly as ids are, since a stream has few. A lift would have to read the input after the newest cut, and note the slots that it finds as dropped columns.
-And a log that is set back twice to the same copy skips the same ids twice.
+## Lost columns, and a second lift
+
+A lost `ADD COLUMN` left its slot to the next one, which showed the lost column's values. And a log that was set back twice to one copy skipped the same ids twice.
+
+So a lift now [reads the input](../crates/cluster/follower/src/strays.rs) after the newest cut, which is all that can have lost definitions. It logs the highest id there, and each stream's slots that the catalog lacks.
+A later `ADD COLUMN` takes the lost slot of its name and type, and otherwise one beyond them all.
+
+| Option | Verdict |
+|---|---|
+| Skip some slots blindly, as for ids | A stream has few. And the likeliest next statement is the lost one again, whose confirmed values would then be gone. |
+| Take a value only if its entry has the column's name | A view may learn of a renaming later than the writers do. |
+| **Read the input** | Chosen. A lift takes as long as reading what came after the remaining entries. |
+
+Lost columns get their values back only if they are added in their first order. [`test_lost_definitions.py`](../tests/recovery/test_lost_definitions.py) was seen to fail without this.

@@ -16,12 +16,12 @@ import pytest
 from support.clocks import Clocks, clocks  # noqa: F401
 from support.harness import Cluster, eventually
 from support.on_call import Collector, NodeExporter, Prometheus, Quiet, dropping_answers, job, listening
+from support.remote_write import PROTOBUF, field, series, write
 from support.secured import Credentials, SecuredCluster
 
 ODD = 'a "b"\\\n é'
 # An interval ends so many seconds ago.
 DELAY = 9
-PROTOBUF = {"Content-Type": "application/x-protobuf"}
 
 
 class Service:
@@ -115,25 +115,6 @@ def test_rates_and_quantiles_agree_with_prometheus_across_a_reset(cluster: Clust
         for name, quantile, labels in [("by_shard", 0.45, "le, shard"), ("highest", 0.99, "le"), ("lowest", 0.05, "le")]:
             expected = theirs(f"histogram_quantile({quantile}, sum by ({labels}) (rate(seconds_bucket[1h])))")
             assert [it[-1] for it in found[name]] == pytest.approx(expected, rel=1e-6)
-
-
-def field(number: int, content: bytes) -> bytes:
-    return bytes([number << 3 | 2]) + varint(len(content)) + content
-
-
-def varint(number: int) -> bytes:
-    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
-
-
-def series(labels: dict[bytes, bytes], *samples: tuple[float, float], more: bytes = b"") -> bytes:
-    pairs = [field(1, field(1, name) + field(2, value)) for name, value in labels.items()]
-    points = [field(2, b"\x09" + struct.pack("<d", value) + b"\x10" + varint(round(at * 1000))) for at, value in samples]
-    return field(1, b"".join([*pairs, *points, more]))
-
-
-def write(cluster: Cluster, stream: str, request: bytes, **options: object) -> tuple[int, bytes]:
-    body, headers = pa.compress(request, "snappy", asbytes=True), {**PROTOBUF, "Content-Encoding": "snappy"}
-    return cluster.request("POST", f"/v1/streams/{stream}/api/v1/write", body, headers, **options)
 
 
 def test_a_series_that_spans_the_range_has_just_the_rate_of_prometheus(cluster: Cluster, tmp_path: Path) -> None:

@@ -22,7 +22,7 @@ def test_a_damaged_name_costs_no_backup(tmp_path: Path, has_copies: bool) -> Non
         assert run("backup", "--cluster", cluster.directory / "cluster.json", "--to", tmp_path / "backups").returncode == 0
         for copy in [] if has_copies else (tmp_path / "backups").glob("*/*-copy"):
             copy.unlink()
-        names = [it.name for it in (tmp_path / "backups").glob("*/backup-*" if has_copies else "*/*-begun")]
+        names = [it.name for it in (tmp_path / "backups").glob("*/backup-*")]
         assert names
         for name in names:
             place = shutil.copytree(tmp_path / "backups", tmp_path / name)

@@ -27,7 +27,7 @@ pub async fn lift(control: Control, store: Store, number: Option<u32>) -> Result
     };
     let lost = loop {
         control.until(is_named).await;
-        match would_be_lost(&control, &store).await {
+        match prepare(&control, &store).await {
             Ok(lost) => break lost,
             Err(error) => tracing::warn!("halt number {number} cannot be lifted yet: {error}"),
         }
@@ -49,22 +49,31 @@ pub async fn lift(control: Control, store: Store, number: Option<u32>) -> Result
     Ok(control.lift_halt(Some(number)).await)
 }
 
-/// The names of what the control log still has, and neither the store nor the input could bring back.
-async fn would_be_lost(control: &Control, store: &Store) -> Result<Vec<String>> {
+/// Makes the log fit to go on, or else returns what [would be lost](would_be_lost).
+async fn prepare(control: &Control, store: &Store) -> Result<Vec<String>> {
     // A halted node is told nothing but the halt.
     let state = replay(&*control.log()).await?;
+    let starts = state.input_starts.clone();
+    let log = renumbered(control.log(), move || starts.clone());
+    let lost = would_be_lost(&state, &*log, store).await?;
+    if lost.is_empty() {
+        control.set_strays_aside(&state, &*log).await?;
+    }
+    Ok(lost)
+}
+
+/// The names of what the control log still has, and neither the store nor the input could bring back.
+async fn would_be_lost(state: &ControlState, log: &dyn Log, store: &Store) -> Result<Vec<String>> {
     let store = store.of_cluster(state.cluster);
     let is_ahead = |marked: Version| marked > state.head() && marked != Version::MAX;
     if !store.marked().await?.is_some_and(is_ahead) {
         return Ok(Vec::new());
     }
-    let starts = state.input_starts.clone();
-    let log = renumbered(control.log(), move || starts.clone());
     let mut remains = Remains {
         listing: store.list().await?,
         input_starts: Vec::new(),
         store,
-        state: &state,
+        state,
     };
     for partition in (0..state.input_partitions().unwrap_or(0)).map(Partition::input) {
         (remains.input_starts).push(log.bounds(partition).await?.start);

@@ -1,5 +1,6 @@
 //! The cluster's [`Status`], put together from the control state and the heartbeats.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_control::{Blob, ControlState, Node, Role, Subject, is_kept};
@@ -37,9 +38,12 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
     status.gone = gone.filter(|it| !listed.contains(&*it.node)).collect();
     let living = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
     let living: BTreeSet<_> = living.map(|(node, _)| &node.name).collect();
+    let mut by_silence = Vec::from_iter(liveness.all().map(|(node, _)| node));
+    by_silence.sort_by_key(|node| Reverse(liveness.silence(node)));
+    let latest = BTreeMap::from_iter(by_silence.into_iter().map(|node| (&node.name, node)));
     for (node, heard) in liveness.all() {
         let dead = liveness.is_dead(node);
-        if dead && living.contains(&node.name) {
+        if dead && (living.contains(&node.name) || latest[&node.name] != node) {
             continue;
         }
         status.nodes.push(NodeStatus {

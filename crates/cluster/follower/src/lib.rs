@@ -21,6 +21,7 @@ mod other_log;
 mod partition_state;
 mod renumbered;
 mod start;
+mod strays;
 
 pub use archive::{Archive, ArchivedEntries, Segment};
 pub use follower::Follower;

@@ -89,6 +89,9 @@ pub struct StreamReport {
     pub rejected_requests: Meter,
     /// Its progress in copying its share of the stream's Kafka topic, once that is known.
     pub copying: Option<Copying>,
+    /// The rough times of the samples that it has lately taken in too late for a rate, each with the running time
+    /// at which it last did. Both are in milliseconds.
+    pub late_samples: BTreeMap<i64, i64>,
 }
 
 /// One gateway's progress with its share of a topic, or why it can make none.

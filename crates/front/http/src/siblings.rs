@@ -1,7 +1,7 @@
 //! The cluster's other gateways, to which the console moves when its own falls silent.
 //!
 //! A browser lets a page read only from its own origin, unless both the page and the other server allow
-//! it. Both allow exactly the origins that the operator has listed, and no pattern.
+//! it. Both allow exactly the origins that the operator has listed, and no pattern. `localhost` is `127.0.0.1`.
 
 use std::str::FromStr;
 use std::sync::Arc;
@@ -42,7 +42,15 @@ impl Origin {
 
 /// The `Origin` header of a request from the console of one of `siblings`.
 pub fn origin_among<'a>(siblings: &[Origin], headers: &'a HeaderMap) -> Option<&'a HeaderValue> {
-    (headers.get(header::ORIGIN)).filter(|origin| siblings.iter().any(|it| *origin == it.as_str()))
+    let origin = headers.get(header::ORIGIN)?;
+    let as_listed = origin
+        .to_str()
+        .ok()?
+        .replace("://localhost:", "://127.0.0.1:");
+    (siblings
+        .iter()
+        .any(|it| *origin == it.0 || as_listed == it.0))
+    .then_some(origin)
 }
 
 /// Lets the consoles of `siblings` read the answers. A browser asks first, without a token, if it has one to send.

@@ -11,8 +11,10 @@ const DEAD_AFTER_MS = 20_000;
 const SILENCE_MS = 500;
 const LONGEST_SILENCE_MS = 64_000;
 
+/** How the gateways list this page's own, if they do. */
+const listed = siblings.find((it) => [location.origin, location.origin.replace("://localhost:", "://127.0.0.1:")].includes(it));
 /** What goes before a path to reach each gateway, with the one in use first. The others let in only the pages that they list. */
-let gateways = ["", ...(siblings.includes(location.origin) ? siblings.filter((it) => it !== location.origin).map((it) => `${it}/`) : [])];
+let gateways = ["", ...(listed ? siblings.filter((it) => it !== listed).map((it) => `${it}/`) : [])];
 const moves = new EventTarget();
 
 function prefer(gateway) {

@@ -1,11 +1,13 @@
 // A live dashboard for any view, made from its keys and measures.
 //
-// One top-N feeds every ranking: a key's best row is its first in that list. One slice feeds the
-// drill-down. So a page holds two of the six connections that a browser allows, and none while hidden.
+// One top-N feeds every ranking: a key's best row is its first in that list, and `followers.js` adds those that it
+// crowds out. One slice feeds the drill-down.
+// So a page holds two of the six connections that a browser allows, and none while hidden.
 
 import { chosen, go, link } from "./address.js";
 import { Subscription, literal, quoted } from "./api.js";
-import { cell, figure, keyText, learn } from "./names.js";
+import { followers } from "./followers.js";
+import { cell, exactFigure, figure, keyText, learn } from "./names.js";
 import * as search from "./search.js";
 import { byId, element, failure, inTextOrder, isPointedAt, note, noun, show, table } from "./show.js";
 
@@ -17,6 +19,8 @@ const slice = new Subscription();
 let [view, keys, measures, measure] = [undefined, [], [], undefined];
 /** The key and value drilled into, and those that are unless the address names others. */
 let focus, firstLeader;
+/** The condition of the last chosen key that was scrolled to. */
+let revealed;
 let shown = FEW;
 /** By a card's place, the query and the rows that it last showed. */
 const drawn = [];
@@ -55,6 +59,11 @@ export function draw() {
   const filter = () => `WHERE ${quoted(focus.key)} ${focus.value === null ? "IS NULL" : `= ${literal(focus.value)}`}`;
   slice.follow(wanted && focus ? query(filter(), shown + 1) : null);
   show(byId("dashboard"), cards());
+  if (keys.includes(key) && slice.rows && revealed !== filter()) {
+    revealed = filter();
+    // On a narrow screen, the card with a key's rows lies far below.
+    byId("dashboard").lastElementChild.scrollIntoView({ block: "nearest" });
+  }
 }
 
 function query(filter, limit) {
@@ -107,7 +116,7 @@ function rowTable(columns, all) {
   for (const key of keys) learn(key, rows.map((row) => row[key]));
   const content = (value, { name, part }) => {
     if (part === "key") return element("a", { href: keyLink(name, value), title: value }, keyText(name, value));
-    return cell(value, part === "measure" ? figure(value) : undefined);
+    return cell(value, part === "measure" ? exactFigure(value) : undefined);
   };
   const cells = rows.map((row) => columns.map((column) => content(row[column.name], column)));
   return [element("div", { class: "across" }, table(columns.map(({ name }) => name), cells)), ending(all.length > shown, rows.length)];
@@ -120,6 +129,11 @@ const ranked = (rows) => rows.toSorted((a, b) => score(b) - score(a) || 0);
 function leaders(key, rows) {
   const best = new Map();
   for (const row of ranked(rows)) if (!best.has(row[key])) best.set(row[key], row);
+  const isCrowded = rows.length === TOP_ROWS && best.size <= shown;
+  const others = isCrowded ? followers(view, key, measure, shown + 1) : null;
+  // They were read earlier, and none can now be above the last live row.
+  const floor = Math.min(...rows.map(score));
+  for (const row of others ?? []) if (!best.has(row[key]) && score(row) <= floor) best.set(row[key], row);
   const listed = [...best.values()].slice(0, shown);
   learn(key, listed.map((row) => row[key]));
   const percent = (row) => Math.max(0, (100 * score(row)) / score(listed[0])) || 0;
@@ -129,5 +143,5 @@ function leaders(key, rows) {
       element("span", { title: row[key] }, keyText(key, row[key])),
       doBarsDiffer && element("span", { class: "bar", style: `--fill: ${percent(row)}%` }),
       element("span", { title: row[measure] }, figure(row[measure]) ?? "NULL"));
-  return [...listed.map(leader), ending(best.size > shown || rows.length === TOP_ROWS, listed.length)];
+  return [...listed.map(leader), ending(best.size > shown || (isCrowded && !others), listed.length)];
 }

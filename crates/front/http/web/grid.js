@@ -2,15 +2,13 @@
 //
 // Colour is load relative to the mean, so an even grid looks the same at any rate.
 
+import { chosen, go } from "./address.js";
 import { keyText, learn } from "./names.js";
 import { SPAN_SECONDS, byId, bytes, colour, compact, counted, duration, easel, element, note, show, steady } from "./show.js";
 
 /** From idle, through the mean, to twice the mean. */
 const SCALE = [[24, 34, 50], [27, 72, 98], [33, 118, 122], [226, 178, 84], [255, 100, 84]];
 const MOST_LABELLED_CELLS = 36;
-
-/** The hot key that the user chose. Without one, the hottest is marked. */
-let chosen;
 
 byId("scale").style.background = `linear-gradient(90deg, ${SCALE.map((stop) => `rgb(${stop})`)})`;
 
@@ -31,13 +29,10 @@ function loads(sample, view) {
 export function draw(view, samples) {
   view ??= { axes: [], cells: [], hot_keys: [], hot_key_count: 0, migrations: [] };
   const name = (key) => `${key.variable} = ${key.value}`;
-  const marked = view.hot_keys.find((key) => name(key) === chosen) ?? view.hot_keys[0];
+  const marked = view.hot_keys.find((key) => name(key) === chosen().hot) ?? view.hot_keys[0];
   const hotKey = (key) => {
     learn(key.variable, [key.value]);
-    const onclick = () => {
-      chosen = name(key);
-      draw(view, samples);
-    };
+    const onclick = () => go({ hot: name(key) });
     return element("button", { class: "row", "aria-pressed": key === marked, title: name(key), onclick },
       element("span", {}, key === marked ? "● " : "", `${key.variable} = ${keyText(key.variable, key.value)}`),
       element("span", { class: "note" }, `${compact(key.records_per_second)}/s`),

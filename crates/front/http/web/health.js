@@ -12,20 +12,21 @@ export const isDown = (node) => TONES[node.state] === "error";
 /** The nodes that have long been silent, unless this browser's user has said since that they are gone for good. */
 export const missing = ({ gone, time }) => gone.filter(({ node, seconds }) => !(localStorage[`gone ${node}`] > time - seconds));
 
-/** By each node's name: its CPU time at the last poll, when it was last up, and when it was lost if it has been restarted. */
+/** By each node's name: its CPU time at the last poll, and when it came back if it has been restarted. */
 const runs = new Map();
 
 /** The coordinator remembers restarts, except its own. That one shows when its CPU time begins again. */
 export function noteRestarts({ nodes, time }) {
   for (const { node, cpu_seconds: cpu, seconds_since_restart: since } of nodes.filter((it) => !isDown(it))) {
     const last = runs.get(node);
-    const lostAt = cpu < last?.cpu ? last.time : (last?.lostAt ?? (since === null ? undefined : time - since));
-    runs.set(node, { cpu, time, lostAt });
+    const known = cpu < last?.cpu ? undefined : last?.backAt;
+    const seen = cpu < last?.cpu ? time : undefined;
+    runs.set(node, { cpu, backAt: known ?? (since === null ? seen : time - since) });
   }
 }
 
 function restart(node) {
-  const time = runs.get(node)?.lostAt;
+  const time = runs.get(node)?.backAt;
   return time !== undefined && element("span", { class: "warm" }, `, restarted at ${new Date(1000 * time).toLocaleTimeString("en-GB")}`);
 }
 
@@ -40,13 +41,24 @@ export function drawOutage() {
   drawNodes({ nodes: [], gone: [] });
 }
 
+/** A gateway is taken to be of a restored cluster once it has had fresh, lower versions for this long. */
+const RESTORED_SECONDS = 10;
+let [newest, lowerSince] = [0, null];
+
+/** A gateway that has stalled still answers with its old version. */
+function newestVersion({ version, version_age_seconds: age, time }) {
+  lowerSince = version < newest && age <= FRESH_SECONDS ? (lowerSince ?? time) : null;
+  if (version > newest || (lowerSince !== null && time - lowerSince > RESTORED_SECONDS)) newest = version;
+  return newest;
+}
+
 export function draw(status, view, samples) {
   const last = samples.at(-1);
   const workers = status.nodes.filter((node) => node.role === "worker" && node.state === "up");
   drawFigures([
     last && status.coordinated && compact(last.saved),
     view?.cells.length !== 0 && `≤ ${duration(last?.staleness ?? status.staleness_seconds)}`,
-    whole(status.version),
+    whole(newestVersion(status)),
     status.coordinated && whole(workers.length),
   ]);
   drawNodes(status, last);

@@ -3,7 +3,7 @@
 // A key's name comes from the table that has it as its primary key, if the view reads one.
 
 import { literal, now, quoted, select } from "./api.js";
-import { compact, element } from "./show.js";
+import { compact, element, whole } from "./show.js";
 
 const LONG_NUMBER = /^-?\d{17,}$/;
 const DIGITS_SHOWN = 7;
@@ -32,10 +32,13 @@ async function lookUp(key, condition) {
   return (await select(`SELECT ${quoted(key)}, ${quoted(column)} FROM ${quoted(table)} WHERE ${condition}`)).rows;
 }
 
+/** As a pattern of LIKE that matches only `text`. */
+export const escaped = (text) => text.replace(/[\\%_]/g, "\\$&");
+
 /** Up to `limit` values of `key`, each with its name, that end in `text` or whose name has it. */
 export async function find(key, text, limit) {
   if (!Object.hasOwn(labels, key)) return [];
-  const part = text.replace(/^…/, "").replace(/[\\%_]/g, "\\$&");
+  const part = escaped(text.split(" · ").at(-1).replace(/^…/, ""));
   const [byKey, byName] = [`${quoted(key)}::text LIKE`, `${quoted(labels[key].column)} ILIKE`];
   return lookUp(key, `${byKey} ${literal(`%${part}`)} OR ${byName} ${literal(`%${part}%`)} LIMIT ${limit}`);
 }
@@ -50,8 +53,12 @@ function shorten(value) {
   return `…${value.slice(-DIGITS_SHOWN)}`;
 }
 
-/** The keys that `text` may stand for: itself, and those that the page has shown as it. */
-export const meantBy = (text) => [text, ...[...shortened].filter((value) => value.slice(-DIGITS_SHOWN) === text.replace(/^…/, ""))];
+/** The keys that `text` may stand for: itself, and those that the page has shown as it, with or without a name. */
+export function meantBy(text) {
+  const bare = text.split(" · ").at(-1);
+  const endings = [...shortened].filter((value) => value.slice(-DIGITS_SHOWN) === bare.replace(/^…/, ""));
+  return [...new Set([text, bare, ...endings])];
+}
 
 export function keyText(key, value, name = known.get(`${key}\0${value}`)?.name) {
   const text = LONG_NUMBER.test(value) ? shorten(value) : value === "NULL" ? "'NULL'" : String(value ?? "NULL");
@@ -72,3 +79,6 @@ export function figure(text) {
   if (Math.abs(value) >= 100_000) return compact(value);
   return Number.isInteger(value) ? String(value) : value.toPrecision(5);
 }
+
+/** The same where there is room, with every digit of a whole number, since a phone shows no tooltip. */
+export const exactFigure = (text) => (/^-?\d{6,15}$/.test(text) ? whole(text) : figure(text));

@@ -2,7 +2,7 @@
 
 import { link } from "./address.js";
 import { literal, quoted, select } from "./api.js";
-import { find, keyText, meantBy } from "./names.js";
+import { escaped, find, keyText, meantBy } from "./names.js";
 import { byId, element, failure, note, noun, show } from "./show.js";
 
 const SHOWN = 12;
@@ -21,6 +21,13 @@ async function matches(key, text) {
     select(`SELECT ${quoted(key)} FROM ${quoted(view.name)} WHERE ${quoted(key)} = ${literal(value)} LIMIT 1`).catch(unlessMistyped);
   const [named, ...whole] = await Promise.all([find(key, text, SHOWN + 1), ...meantBy(text).slice(0, SHOWN + 2).map(exact)]);
   return [...new Map([...whole.flatMap(({ rows }) => rows), ...named])].map(([value, name]) => ({ key, value, name }));
+}
+
+/** The values of `key` that begin with `text`. That reads the whole view, so it is the last resort. */
+async function beginning(key, text) {
+  const condition = `${quoted(key)}::text ILIKE ${literal(`${escaped(text)}%`)}`;
+  const { rows } = await select(`SELECT DISTINCT ${quoted(key)} FROM ${quoted(view.name)} WHERE ${condition} LIMIT ${SHOWN + 1}`);
+  return rows.map(([value]) => ({ key, value }));
 }
 
 /** On a narrow screen, the card with a key's rows lies far below. */
@@ -46,8 +53,10 @@ form.onsubmit = async (event) => {
   if (!text) return;
   show(found, note("Searching…"));
   try {
-    const all = await Promise.all(keys.map((key) => matches(key, text)));
-    if (latest === event) show(found, results(text, all.flat()));
+    const ask = async (how) => (await Promise.all(keys.map((key) => how(key, text)))).flat();
+    let all = await ask(matches);
+    if (!all.length) all = await ask(beginning).catch(() => []);
+    if (latest === event) show(found, results(text, all));
   } catch (error) {
     if (latest === event) show(found, failure(error.message));
   }

@@ -49,12 +49,14 @@ form.onsubmit = async (event) => {
   running.abort();
   running = new AbortController();
   const [{ signal }, sql] = [running, form.text.value];
+  const isFollowed = event.submitter?.name === "follow";
   history.replaceState(null, "", link({ sql }));
+  sessionStorage.setItem("followed", isFollowed ? sql : "");
   [latest, drawn, form.stop.hidden] = [null, null, false];
   show(result, note("Running…"));
   for (let answer = await run(sql, signal); !signal.aborted; answer = await run(sql, signal)) {
     const isWrong = !latest && answer.error?.status === 400;
-    form.stop.hidden = event.submitter?.name !== "follow" || isWrong;
+    form.stop.hidden = !isFollowed || isWrong;
     if (form.stop.hidden) return showAnswer(answer);
     const cost = answer.error ? 0 : Math.min(answer.took, latest?.took ?? Infinity);
     latest = answer;
@@ -63,7 +65,11 @@ form.onsubmit = async (event) => {
   }
 };
 
+// A statement from somebody else's address waits for a click.
+if (chosen().sql && chosen().sql === sessionStorage.getItem("followed")) form.requestSubmit(form.follow);
+
 form.stop.onclick = () => {
+  sessionStorage.removeItem("followed");
   running.abort();
   if (drawn) showAnswer(drawn, "Stopped: ");
   else show(result, note("Stopped."));

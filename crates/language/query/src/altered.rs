@@ -12,7 +12,7 @@ use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, DELETED, Stream};
+use crate::{Column, DELETED, Element, Stream, Type};
 
 /// The key under which an Arrow field names its slot. The `input` crate reads it.
 const SLOT: &str = "slot";
@@ -33,6 +33,8 @@ pub struct Past {
     pub kept_since_micros: Option<i64>,
     /// The names that it had before `RENAME TO`, oldest first. Format 27 kept none.
     pub names: Vec<String>,
+    /// The slots after those given out, as far as the input has them from an `ADD COLUMN` that the control log lost.
+    pub lost: Vec<Column>,
 }
 
 /// Only those notes can show that a recent range needs no trimmed record.
@@ -64,6 +66,34 @@ impl Stream {
     /// How many slots have been given out.
     pub fn slots_used(&self) -> usize {
         self.columns.len() + self.past.dropped.len()
+    }
+
+    /// Notes the slots that an entry with these `fields` has, and this stream has not given out.
+    pub fn note_lost_columns(&mut self, fields: &Fields) {
+        for (at, field) in fields.iter().skip(self.slots_used()).enumerate() {
+            let ty = match *field.data_type() {
+                DataType::Decimal128(precision, scale) => Some(Type::Decimal {
+                    precision,
+                    scale: scale.cast_unsigned(),
+                }),
+                // An `INT` is stored as a `SMALLINT` is, and holds more.
+                DataType::Int32 => Some(Type::Int),
+                ref stored => {
+                    (Element::ALL.map(Element::ty).into_iter()).find(|it| it.arrow() == *stored)
+                }
+            };
+            let column = Column {
+                name: field.name().clone(),
+                ty: ty.unwrap_or(Type::Text),
+                nullable: true,
+                declared: crate::Declared::default(),
+            };
+            match self.past.lost.get_mut(at) {
+                None => self.past.lost.push(column),
+                Some(known) if known.name.is_empty() => *known = column,
+                Some(_) => {}
+            }
+        }
     }
 
     /// The earlier names of a column's field that can mean no other column, newest first.

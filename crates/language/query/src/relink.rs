@@ -125,7 +125,7 @@ impl View {
             view.edit_streams(|it| {
                 (it.name, it.sql, it.topic, it.retention_micros) = Default::default();
                 (it.past.marks, it.past.kept_since_micros) = Default::default();
-                (it.past.renamed, it.past.names) = Default::default();
+                (it.past.renamed, it.past.names, it.past.lost) = Default::default();
                 let declared = it.table.iter_mut().flat_map(|table| &mut table.columns);
                 (declared.chain(&mut it.columns)).for_each(|it| it.name.clear());
             });

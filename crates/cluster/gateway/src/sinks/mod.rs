@@ -28,6 +28,7 @@
 
 mod alerts;
 mod aside;
+mod backlog;
 mod budget;
 mod courier;
 mod feed;
@@ -132,6 +133,7 @@ struct Sinks {
     touch: Mutex<touch::Touch>,
     /// When the number of working gateways last fell.
     lost_gateway_at: Mutex<Option<Instant>>,
+    late_samples: Mutex<Vec<backlog::Late>>,
 }
 
 impl Client {
@@ -149,6 +151,7 @@ impl Client {
             budget,
             touch: touch::Touch::new().into(),
             lost_gateway_at: Mutex::default(),
+            late_samples: Mutex::default(),
         });
         sinks.start(sinks.clone().share_out());
         sinks.start(sinks.clone().report_versions());
@@ -176,10 +179,11 @@ impl Sinks {
         self.client.0.endpoint.host().wall_micros() / 1000
     }
 
-    /// This gateway's place among the working ones, and their number.
+    /// This gateway's place among the working ones, and their number. It also notes their late samples.
     async fn place(&self) -> Option<(u64, u64)> {
         let status = timeout(ANSWER_DEADLINE, self.client.status()).await;
         let (status, own) = (status.ok()?.ok()?, &*self.client.0.endpoint.node().name);
+        *lock(&self.late_samples) = backlog::late_samples(&status);
         let working = (status.nodes.iter()).filter(|it| it.role == "gateway" && it.state == "up");
         let names = BTreeSet::from_iter(working.map(|it| it.node.as_str()).chain([own]));
         Some((

@@ -63,6 +63,7 @@ const FILES: &[(&str, &str, &str)] = &[
     script!("api.js"),
     script!("dashboard.js"),
     script!("definition.js"),
+    script!("followers.js"),
     script!("grid.js"),
     script!("health.js"),
     script!("main.js"),

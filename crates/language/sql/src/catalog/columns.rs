@@ -172,8 +172,10 @@ fn changed(mut old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
                 );
                 return Err(SqlError::unsupported(what));
             }
-            slots.insert(text.columns.len(), old.slots_used());
             text.columns.push(column);
+            let at = text.columns.len() - 1;
+            dropped.extend(pass_lost_columns(&mut old, &text.compile()?.columns[at]));
+            slots.insert(at, old.columns.len() + dropped.len());
         }
         ColumnChange::Drop { name, if_exists } => match text.position(&name) {
             None if if_exists => return Ok(old),
@@ -212,6 +214,18 @@ fn changed(mut old: Stream, change: ColumnChange) -> Result<Stream, SqlError> {
         }
     }
     recompiled(old, &text, slots, dropped)
+}
+
+/// Takes the [lost](Past::lost) columns that come before the slot of an `added` one, which then count as dropped.
+/// One that is added again gets its slot back, and so its values.
+fn pass_lost_columns(stream: &mut Stream, added: &crate::Column) -> Vec<(usize, crate::Column)> {
+    let mut lost = std::mem::take(&mut stream.past.lost);
+    let own =
+        (lost.iter()).position(|it| it.name == added.name && it.ty.arrow() == added.ty.arrow());
+    if let Some(own) = own {
+        stream.past.lost = lost.drain(own..).skip(1).collect();
+    }
+    (stream.slots_used()..).zip(lost).collect()
 }
 
 /// A topic keeps its messages, which have a renamed column's field under the old name.

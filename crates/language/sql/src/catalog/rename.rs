@@ -26,16 +26,7 @@ pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog
     let mut next = catalog.clone();
     for (old, name) in &names {
         if let Some(stream) = next.streams.remove(old) {
-            let mut text = StreamText::of(&stream)?;
-            text.name = name.clone();
-            let mut stream = Stream {
-                sql: text.to_string(),
-                name: text.name,
-                ..Stream::clone(&stream)
-            };
-            stream.past.names.retain(|it| it != old && it != name);
-            stream.past.names.push(old.clone());
-            next.streams.insert(name.clone(), Arc::new(stream));
+            (next.streams).insert(name.clone(), Arc::new(under_name(&stream, name)?));
         }
         if let Some(ids) = next.former_ids.remove(old) {
             next.former_ids.insert(name.clone(), ids);
@@ -96,6 +87,19 @@ pub(super) fn renamed(catalog: &Catalog, old: &str, new: &str) -> Result<Catalog
         Some(view) => Err(cannot_follow(old, &view)),
         None => Ok(next),
     }
+}
+
+fn under_name(old: &Stream, name: &str) -> Result<Stream, SqlError> {
+    let mut text = StreamText::of(old)?;
+    text.name = name.into();
+    let mut stream = Stream {
+        sql: text.to_string(),
+        name: text.name,
+        ..old.clone()
+    };
+    (stream.past.names).retain(|it| *it != old.name && it != name);
+    stream.past.names.push(old.name.clone());
+    Ok(stream)
 }
 
 /// A view whose rewritten text does not mean what the old one did.

@@ -15,6 +15,8 @@ const COPY: &str = "-copy";
 
 /// The name and the content of each object of a blob.
 pub struct BlobObjects(pub(super) Vec<(String, Bytes)>);
+/// A named value is smaller than this.
+const MOST_MENDED_BYTES: usize = 128;
 
 impl Store {
     /// The part of the storage that is in this folder.
@@ -62,24 +64,35 @@ impl Store {
         Ok(())
     }
 
-    /// The value that was put under this name, if any. One object is enough, and format 27 wrote only the first.
+    /// The value that was put under this name, if any. One object is enough. Format 27 wrote only the first, so
+    /// that is mended if need be.
     pub async fn named<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
-        match self.value_in(name).await {
+        match self.value_in(name, format::unseal).await {
             Ok(Some(value)) => Ok(Some(value)),
-            first => match self.value_in(&format!("{name}{COPY}")).await {
-                Ok(None) => first,
-                second => second,
+            _ => match self
+                .value_in(&format!("{name}{COPY}"), format::unseal)
+                .await
+            {
+                Ok(Some(value)) => Ok(Some(value)),
+                second => self
+                    .value_in(name, mend)
+                    .await?
+                    .map_or(second, |it| Ok(Some(it))),
             },
         }
     }
 
-    async fn value_in<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, Error> {
+    async fn value_in<T: DeserializeOwned>(
+        &self,
+        name: &str,
+        unseal: fn(&str, &Bytes) -> Shard,
+    ) -> Result<Option<T>, Error> {
         let damaged = || Error::Damaged(format!("{} is damaged", self.key(name)));
-        let unseal = |object| match format::unseal(name, &object) {
+        let value = |object| match unseal(name, &object) {
             Shard::Intact(bytes) => postcard::from_bytes(&bytes).map_err(|_| damaged()),
             Shard::Damaged | Shard::OtherFormat(_) => Err(damaged()),
         };
-        self.read(name).await?.map(unseal).transpose()
+        self.read(name).await?.map(value).transpose()
     }
 
     /// The names of its named values, and of all its other objects.
@@ -90,4 +103,16 @@ impl Store {
             |key: &String| Some(key.strip_prefix(&prefix)?.trim_end_matches(COPY).to_owned());
         Ok(keys.iter().filter_map(name).collect())
     }
+}
+
+/// Unseals a small object that may have one wrong byte. A checksum of 32 bits tells which of so few changes is right.
+fn mend(name: &str, object: &Bytes) -> Shard {
+    let places = 0..object.len().min(MOST_MENDED_BYTES);
+    let changes = places.flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+    let mut tried = changes.map(|(at, byte)| {
+        let mut changed = object[..object.len().min(MOST_MENDED_BYTES)].to_vec();
+        changed[at] = byte;
+        format::unseal(name, &changed.into())
+    });
+    (tried.find(|it| matches!(it, Shard::Intact(_)))).unwrap_or(Shard::Damaged)
 }

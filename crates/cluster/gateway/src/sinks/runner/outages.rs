@@ -1,17 +1,19 @@
 //! Notices when a view's input may be late, so that its alerts must be held. It does no I/O.
 //!
 //! In an outage, `now()` moves on while senders keep their records. A view that follows the clock is then exact,
-//! and yet shows every rate as gone and every host as silent. Nothing says when the senders have caught up, so
-//! its alerts are held
+//! and yet shows every rate as gone and every host as silent. So its alerts are held
 //!
-//! - after the sink has not seen the cluster, for about as long again, and
-//! - while no samples have come since a gateway was lost, since their sender may know only that one.
+//! - after the sink has not seen the cluster, for about as long again,
+//! - while no samples have come since a gateway was lost, since their sender may know only that one, and
+//! - beyond either, while the samples of that time are still coming in.
 
 use std::time::Duration;
 
 use skewproof_control::{ControlState, Upstream, Version, ViewId};
 use skewproof_query::{Sink, Stream};
 use tokio::time::Instant;
+
+use crate::sinks::backlog::{GRAIN_MS, Late};
 
 /// A sink that has not looked at the cluster for longer, by its own clock or the versions', has seen an outage.
 const OUTAGE_MS: i64 = 5_000;
@@ -39,6 +41,8 @@ pub struct Outages {
     last: Option<Look>,
     /// When a gateway was last lost, and the streams of samples that have had none since.
     loss: Option<(Instant, Vec<u64>)>,
+    /// The versions' times between which senders may have been kept waiting, for the present hold.
+    missed_ms: (i64, i64),
     /// The running time until which the alerts should be held.
     pub until_ms: i64,
 }
@@ -94,6 +98,7 @@ impl Outages {
         if outage_ms > OUTAGE_MS && provider(control, sink).is_some_and(follows_time) {
             // A gateway that has just woken still has an old state.
             let running_ms = now.running_ms.max(last.running_ms + unseen_ms);
+            self.note_missed(now, last.time_ms);
             self.until_ms = (self.until_ms).max(running_ms + outage_ms.clamp(HOLD_MS.0, HOLD_MS.1));
         }
         if let Some((at, silent)) = self.loss.as_mut().filter(|(at, _)| Some(*at) == lost_at) {
@@ -104,10 +109,39 @@ impl Outages {
                 !silent.is_empty() && (SILENCE..LONGEST_SILENCE).contains(&at.elapsed());
             // Each new end is a record in the journal.
             if is_missed && self.until_ms < now.running_ms + HOLD_MS.0 - OUTAGE_MS {
+                let since_ms = now.time_ms - at.elapsed().as_millis() as i64;
+                self.note_missed(now, since_ms);
                 self.until_ms = now.running_ms + HOLD_MS.0;
             }
         } else if let Some(at) = lost_at.filter(|it| it.elapsed() < TAKEOVER) {
             self.loss = Some((at, streams_of_samples(control, sink)));
+        }
+    }
+
+    fn note_missed(&mut self, now: Look, since_ms: i64) {
+        let is_held = now.running_ms < self.until_ms;
+        let first_ms = if is_held { self.missed_ms.0 } else { since_ms };
+        self.missed_ms = (first_ms.min(since_ms), now.time_ms);
+    }
+
+    /// Prolongs a hold while the samples that it is for come `late`. Those are dated in the outage, or in as long
+    /// again, since senders fall further behind while they catch up. A sender that is always late has no others.
+    pub fn await_backlog(&mut self, control: &ControlState, sink: &Sink, late: &[Late]) {
+        let (first_ms, last_ms) = self.missed_ms;
+        let is_over = control.clock_micros / 1000 >= self.until_ms
+            || control.time_micros() / 1000 - last_ms > LONGEST_SILENCE.as_millis() as i64;
+        if is_over {
+            return;
+        }
+        let dates = first_ms - 2 * GRAIN_MS..=last_ms + (last_ms - first_ms);
+        let streams = streams_of_samples(control, sink);
+        let awaited =
+            (late.iter()).filter(|it| streams.contains(&it.stream) && dates.contains(&it.time_ms));
+        // Each new end is a record in the journal.
+        if let Some(came_ms) = awaited.map(|it| it.came_ms).max()
+            && self.until_ms < came_ms + HOLD_MS.0 - OUTAGE_MS
+        {
+            self.until_ms = came_ms + HOLD_MS.0;
         }
     }
 }

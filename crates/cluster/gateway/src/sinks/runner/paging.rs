@@ -55,6 +55,7 @@ impl State {
     /// Whether the journal lacks a hold that is due now.
     fn lacks_hold(&mut self, sinks: &Sinks, control: &ControlState, sink: &Sink) -> bool {
         (self.outages).look(control, sink, *lock(&sinks.lost_gateway_at));
+        (self.outages).await_backlog(control, sink, &lock(&sinks.late_samples));
         (self.journal.alerts.iter()).any(|it| !it.is_held_until(self.outages.until_ms))
     }
 

@@ -44,6 +44,8 @@ pub struct Samples {
     /// Each has the columns of times, names, labels and values.
     pub batches: Vec<Vec<ArrayRef>>,
     pub bytes: usize,
+    /// The time of the newest that is not refused.
+    pub newest_micros: Option<i64>,
     pub refused: u64,
     /// Why the first was refused.
     pub why: Option<String>,
@@ -135,6 +137,7 @@ impl Batches {
             None if micros > *self.window.end() => return self.refuse("is too far in the future"),
             None => {}
         }
+        self.outcome.newest_micros = self.outcome.newest_micros.max(Some(micros));
         self.times.append_value(micros);
         self.names.append_value(&self.series.0);
         self.labels.append_value(&self.series.1);

@@ -244,9 +244,11 @@ impl Ingest {
         let Samples {
             batches,
             bytes,
+            newest_micros,
             refused,
             why,
         } = decoded?;
+        newest_micros.inspect(|it| self.client.report_samples(stream.id, *it));
         body.room.set(body.bytes.len() + bytes).map_err(no_room)?;
         for mut columns in batches {
             let (added, count) = (&stream.columns[COLUMNS.len()..], columns[0].len());

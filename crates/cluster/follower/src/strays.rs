@@ -1,0 +1,66 @@
+//! Finds what the input has of definitions that the control log has lost.
+//!
+//! **Invariant:** once a halt is lifted, no id or slot that the input uses is given to something else.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use skewproof_control::{ControlState, Definition, Entry};
+use skewproof_input::{Unfinished, unpack};
+use skewproof_log::{Log, LogError, Partition};
+use skewproof_query::Stream;
+
+use crate::{Control, next_entry};
+
+impl Control {
+    /// Logs that those ids and slots are taken. `state` is the halted log's, and `input` has its offsets.
+    pub async fn set_strays_aside(
+        &self,
+        state: &ControlState,
+        input: &dyn Log,
+    ) -> Result<(), LogError> {
+        let Some(definition) = setting_aside(state, input).await? else {
+            return Ok(());
+        };
+        let (id, command) = (self.endpoint.unique(), definition.into());
+        self.append(&Entry::Command { id, command }).await
+    }
+}
+
+/// The definition for that, if `state` needs one. Lost definitions come after its
+/// newest cut, and so do their records.
+async fn setting_aside(
+    state: &ControlState,
+    log: &dyn Log,
+) -> Result<Option<Definition>, LogError> {
+    let mut next = (*state.catalog).clone();
+    let mut streams = BTreeMap::from_iter(next.streams().map(|it| (it.id, Stream::clone(it))));
+    for index in 0..state.input_partitions().unwrap_or(0) {
+        let (partition, mut pieces) = (Partition::input(index), Unfinished::default());
+        let held = log.bounds(partition).await?;
+        let first = held.start.max(state.newest_position(index).offset);
+        if first >= held.end {
+            continue;
+        }
+        let mut reader = log.read(partition, first).await?;
+        for _ in first..held.end {
+            let entry = next_entry(log, partition, &mut *reader, || held.end).await?;
+            // Padding and the like have no records.
+            let whole = pieces.assemble(entry.bytes).ok().flatten();
+            for records in whole.and_then(|it| unpack(&it).ok()).unwrap_or_default() {
+                next.last_id = next.last_id.max(records.stream);
+                if let Some(stream) = streams.get_mut(&records.stream) {
+                    stream.note_lost_columns(records.batch.schema_ref().fields());
+                }
+            }
+        }
+    }
+    for stream in streams.into_values() {
+        next.streams.insert(stream.name.clone(), Arc::new(stream));
+    }
+    Ok((next != *state.catalog).then(|| Definition {
+        epoch: state.catalog_epoch,
+        change: state.catalog.change_to(&next),
+        ..Definition::default()
+    }))
+}

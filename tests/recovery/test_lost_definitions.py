@@ -1,0 +1,65 @@
+"""After a lifted halt, what the input has of lost definitions belongs to no new one."""
+
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+from support.harness import Cluster
+from support.identity import NO_CHECKPOINTS, await_newer_notes, empty, followers, halt_number, small, stopped
+
+
+@contextmanager
+def set_back(cluster: Cluster, copy: Path, work: str, query: str) -> Iterator[Cluster]:
+    """Runs `work` until `query` has a row, puts the copy of the control log back, and lifts the halt."""
+    control = cluster.directory / "log/control-0"
+    with cluster:
+        for statement in work.split(";"):
+            cluster.sql(statement)
+        cluster.await_rows(f"SELECT count(*) > 0 FROM ({query}) AS found", [(True,)])
+        await_newer_notes(cluster, "router-0")
+        with stopped(cluster, *(node["id"] for node in cluster.nodes())):
+            shutil.rmtree(control)
+            shutil.copytree(copy, control)
+            empty(cluster, "coordinator-0", "gateway-0")
+        number, nodes = halt_number(cluster), followers(cluster)
+    empty(cluster, *nodes)
+    with small(cluster.directory, *NO_CHECKPOINTS, "--lift-halt", number) as lifted:
+        lifted.await_rows("SELECT count(*) >= 0 FROM s", [(True,)])
+        yield lifted
+
+
+def copied(directory: Path, schema: str) -> Cluster:
+    with small(directory / "cluster", *NO_CHECKPOINTS) as cluster:
+        cluster.sql(schema)
+    shutil.copytree(directory / "cluster/log/control-0", directory / "copy")
+    return cluster
+
+
+def test_only_a_column_of_its_name_has_the_values_of_a_lost_one(tmp_path: Path) -> None:
+    schema = """CREATE STREAM s (k INT); CREATE STREAM again (k INT);
+        CREATE TABLE t (k INT PRIMARY KEY, revision INT) WITH (version_column = 'revision')"""
+    work = """ALTER STREAM s ADD lost INT, ADD gone TEXT, ADD more NUMERIC(5, 2); ALTER STREAM s DROP gone;
+        ALTER STREAM again ADD a TEXT, ADD b INT, ADD c INT; ALTER TABLE t ADD lost TEXT;
+        INSERT INTO again VALUES (1, 'a', 2, 3); INSERT INTO t VALUES (1, 1, 'x'); INSERT INTO s VALUES (1, 7, 1.5)"""
+    with set_back(copied(tmp_path, schema), tmp_path / "copy", work, "SELECT FROM s") as cluster:
+        cluster.await_rows("SELECT k FROM s", [(1,)])
+        cluster.sql("ALTER STREAM s ADD other INT, ADD second INT, ADD third INT")
+        cluster.sql("ALTER STREAM again ADD b INT, ADD c INT, ADD d INT")
+        cluster.sql("ALTER TABLE t ADD other INT")
+        cluster.sql("INSERT INTO s VALUES (2, 3, 4, 5); INSERT INTO t VALUES (2, 1, 3)")
+        assert cluster.sql("SELECT * FROM s ORDER BY k") == [(1, None, None, None), (2, 3, 4, 5)]
+        assert cluster.sql("SELECT * FROM again") == [(1, 2, 3, None)]
+        assert cluster.sql("SELECT * FROM t ORDER BY k") == [(1, 1, None), (2, 1, 3)]
+
+
+def test_a_log_that_is_set_back_twice_gives_out_no_id_again(tmp_path: Path) -> None:
+    cluster, copy = copied(tmp_path, "CREATE STREAM s (k INT)"), tmp_path / "copy"
+    with set_back(cluster, copy, "CREATE STREAM first (k INT)", "SELECT 1") as lifted:
+        lifted.sql("CREATE STREAM lost (k INT)")
+        lifted.produce("lost", "p", 0, b'{"k": 1}')
+    with set_back(small(cluster.directory, *NO_CHECKPOINTS), copy, "SELECT 1", "SELECT FROM lost") as lifted:
+        lifted.sql("INSERT INTO s VALUES (0); CREATE STREAM new (k INT)")
+        lifted.produce("new", "p", 0, b'{"k": 2}')
+        lifted.sql("INSERT INTO new VALUES (3)")
+        lifted.await_rows("SELECT k FROM new ORDER BY k", [(2,), (3,)])
