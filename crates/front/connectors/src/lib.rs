@@ -10,6 +10,7 @@
 //! and then read `copier.rs`.
 
 mod agreement;
+mod audit;
 mod breaks;
 mod changes;
 mod checks;
@@ -32,12 +33,14 @@ mod message;
 mod origins;
 mod overlap;
 mod precedence;
+mod proofs;
 mod readers;
 mod readings;
 mod registered;
 mod rows;
 mod sequence;
 mod settling;
+mod snapshots;
 mod stretch;
 mod topics;
 
