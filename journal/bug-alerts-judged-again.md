@@ -24,9 +24,24 @@ The hold is in the journal and not in the pager, because a row that vanishes for
 
 **Cost.** After an outage, a real incident on such a view pages up to a minute later, and one that ends within the hold pages nobody. An outage no longer counts towards `for`. Editing a rule writes the view's rows once.
 
+## Backlogs
+
+A sender that took longer to catch up than the hold still had its alerts resolved, and paged again. This page had said that nothing tells a gateway when senders have caught up. But the samples' own times do.
+
+A gateway that takes samples too late for a rate [says so in its heartbeat](../crates/cluster/gateway/src/sinks/backlog.rs), and a hold lasts while those of its outage keep coming, for up to five minutes.
+
+| Option | Verdict |
+|---|---|
+| Hold while any sample is late | An exporter that is always minutes late would stretch every hold to its limit. |
+| Hold while the lag falls | The Collector retries its batches in no order. |
+| Count the view's samples again and again | That scans the whole window, just when the cluster is catching up. |
+| **Hold for samples that are dated in the outage, or in as long again** | Chosen. |
+
+A real incident can so page up to five minutes later, and the alert about the sink fires after two. [`test_pages_behind_a_backlog.py`](../tests/sinks/test_pages_behind_a_backlog.py) was seen to fail without this.
+
 ## What remains, and why
 
-- Nothing tells a gateway that senders have caught up, so a backlog that takes longer than the hold still resolves alerts. So does the loss of one sender's gateway while others go on sending, and an outage of the sender alone.
+- A backlog of over five minutes' work still resolves alerts, as does one of a stream that is not of metrics. So does one sender that is cut off while others go on, which looks just like hosts that have died.
 - **One failing row holds all of a sink's alerts.** A record that fails may fail before it has labels, and would have counted towards any group. So no alert is known to be unaffected, and resolving one could hide an incident. `on_error = 'skip'` says that it may.
 - A pager looks only at the newest version, so an alert that fired and ended while its view lagged pages nobody. With a lag of over 30 s the alert about the sink fires. With less, the alert lasted less than Alertmanager's default `group_wait`.
 

@@ -28,7 +28,11 @@ A view that keeps its old plan, because that gives the same rows, now has the pr
 ## Why no fix is possible for the rest
 
 A wrong plan has dropped or merged records that the right one needs. Once the log has trimmed them, no copy is left from which to compute the right rows.
-Starting again from the retained records would replace a possibly wrong answer with a surely incomplete one, so only the view's owner may choose that. The view stays in the list, and each gateway warns of it.
+Starting again from the retained records would replace a possibly wrong answer with a surely incomplete one, so only the view's owner may choose that. The view stays in the list.
+
+A warning left it answering, so a view that still has its earlier plan after the attempt, and whose input is trimmed, is now [stopped](../crates/cluster/control/src/distrust.rs) until its owner resumes it.
+Another plan does not prove other rows, but every change that alters none has been tried without by then. A view whose text is merely refused now, or that could be built later, goes on.
+The first attempt stopped any such view of trimmed input. That would have included one that can inherit its rows, if its renewal had only lacked memory. [The test](../tests/upgrades/test_released_plans.py) was seen to fail without the stop.
 
 The list lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).
 

@@ -10,7 +10,8 @@
 
 Giving the name fresh numbers was the other way. But operators also remove and add a user to shut out a leaked token. That user's retries, and a repeated `skewproof load`, would then count twice. Only the operator knows which case it is.
 
-**What is left.** Names that an earlier release removed, or that were taken out of `users.json` by hand, are not listed.
+**What is left.** Names that an earlier release removed, or that were taken out of `users.json` by hand, are not listed. Nothing in the folder tells them from names that were never used, and the command has no cluster to ask.
+Giving fresh numbers to every user that is added to an older folder was worked through on paper. A new authority means a new folder, in which those users would get the name's own numbers again, and so the removed user's. [A test](../tests/known_issues/test_known_issues_operators.py) shows what is left.
 
 **The test.** [`test_removed_users.py`](../tests/security/test_removed_users.py), which fails on 7deaab8c.
 

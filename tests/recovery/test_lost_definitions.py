@@ -1,5 +1,6 @@
 """After a lifted halt, what the input has of lost definitions belongs to no new one."""
 
+import json
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -54,12 +55,13 @@ def test_only_a_column_of_its_name_has_the_values_of_a_lost_one(tmp_path: Path) 
 
 
 def test_a_log_that_is_set_back_twice_gives_out_no_id_again(tmp_path: Path) -> None:
+    def create(cluster: Cluster, name: str) -> int:
+        cluster.sql(f"CREATE TABLE {name} (k INT PRIMARY KEY); INSERT INTO {name} VALUES (1)")
+        views = json.loads(cluster.request("GET", "/v1/status")[1])["views"]
+        return next(int(it["id"]) for it in views if it["name"] == name)
+
     cluster, copy = copied(tmp_path, "CREATE STREAM s (k INT)"), tmp_path / "copy"
     with set_back(cluster, copy, "CREATE STREAM first (k INT)", "SELECT 1") as lifted:
-        lifted.sql("CREATE STREAM lost (k INT)")
-        lifted.produce("lost", "p", 0, b'{"k": 1}')
+        lost = create(lifted, "lost")
     with set_back(small(cluster.directory, *NO_CHECKPOINTS), copy, "SELECT 1", "SELECT FROM lost") as lifted:
-        lifted.sql("INSERT INTO s VALUES (0); CREATE STREAM new (k INT)")
-        lifted.produce("new", "p", 0, b'{"k": 2}')
-        lifted.sql("INSERT INTO new VALUES (3)")
-        lifted.await_rows("SELECT k FROM new ORDER BY k", [(2,), (3,)])
+        assert create(lifted, "new") > lost

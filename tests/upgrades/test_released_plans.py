@@ -20,6 +20,10 @@ def test_views_of_format_26_are_replaced_unless_they_need_trimmed_input(tmp_path
     with unpacked("26-plans", tmp_path) as stored, stored.cluster as cluster:
         eventually(lambda: "view ranks keeps any mistake" in Path(cluster.node("gateway-0")["output"]).read_text())
         assert outdated() == {*WRONG}
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="an earlier release compiled it"):
+            cluster.sql("SELECT * FROM ranks")
+        cluster.sql("ALTER MATERIALIZED VIEW ranks RESUME")
+        assert rows("SELECT * FROM ranks")
         cluster.sql("ALTER STREAM s ADD COLUMN note TEXT")
         assert outdated() == {*WRONG}
         for name, query in (UNCHANGED | REFINED).items():

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, OnError, Replacement, SqlError, Stream, within_effort};
-use skewproof_sql::{Refinement, renewing_text, why_outdated};
+use skewproof_sql::{Refinement, has_earlier_plan, renewing_text, why_outdated};
 
 use heirs::Succession;
 pub use kept::{keeping, may_keep};
@@ -174,6 +174,16 @@ pub fn renewal(state: &ControlState, view: u64) -> Result<Option<(Definition, u6
     };
     let (definition, defined) = compile(state, Author::default(), &renewing_text(catalog, view)?)?;
     Ok(defined.replacement.map(|id| (definition, id)))
+}
+
+/// Whether the view with this id has a plan that was mended since, and renewing it needs trimmed records.
+pub fn is_beyond_renewal(state: &ControlState, view: u64) -> bool {
+    let catalog = &state.catalog;
+    let found = catalog.views().find(|it| it.id == view);
+    let text = found
+        .filter(|it| has_earlier_plan(catalog, it))
+        .and_then(|it| renewing_text(catalog, it).ok());
+    text.is_some_and(|sql| try_keeping_rows(state, catalog, &sql).is_ok_and(|it| it.2.lacks_donor))
 }
 
 /// The command for an administrator's `sql`, with no premise.

@@ -1,12 +1,13 @@
 //! Replaces the views that an earlier release compiled otherwise, so that they lose its mistakes.
 //!
 //! Each gateway tries each of them once in its life. A replacement never gives up a view's rows, so one
-//! that needs trimmed input is refused. That view stays in `skewproof.outdated_views`.
+//! that needs trimmed input is refused. That view stays in `skewproof.outdated_views`, and is not read until its
+//! owner has accepted it as it is.
 
 use std::collections::BTreeSet;
 
-use skewproof_control::ControlState;
-use skewproof_define::renewal;
+use skewproof_control::{ControlState, Proof, timing};
+use skewproof_define::{is_beyond_renewal, renewal};
 use skewproof_query::{SqlError, View};
 
 use crate::{Client, Submission};
@@ -35,12 +36,27 @@ impl Client {
                     }
                 }
                 if let Err(SqlError { message, .. }) = outcome {
+                    self.stop_if_beyond_renewal(&view).await;
                     let name = &view.name;
                     tracing::warn!(
                         "view {name} keeps any mistake of an earlier release: {message}"
                     );
                 }
             }
+        }
+    }
+
+    async fn stop_if_beyond_renewal(&self, view: &View) {
+        let why = "an earlier release compiled it in a way that can give wrong rows, and its input has been trimmed, \
+                   so it cannot be computed again. To start from the retained records, create it again";
+        let proof = Proof {
+            relation: view.id,
+            id: View::EDITION.into(),
+            why: why.into(),
+        };
+        let is_due = crate::batches::aside(|| is_beyond_renewal(&self.0.control.state(), view.id));
+        while is_due && self.distrust(proof.clone()).await.is_err() {
+            tokio::time::sleep(timing::READ_BACK_TIMEOUT).await;
         }
     }
 

@@ -77,6 +77,13 @@ pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     }
 }
 
+/// Whether an earlier release compiled the text of `view` to a plan that may give other rows than this one's.
+pub fn has_earlier_plan(catalog: &Catalog, view: &Arc<View>) -> bool {
+    view.is_earlier()
+        && is_as_compiled_now(catalog, view) == Ok(false)
+        && !lacks_refinement(catalog, view)
+}
+
 /// Whether `view` lacks a [refinement](Refinement), as it may in order to inherit. It would then skip too little.
 pub(super) fn lacks_refinement(catalog: &Catalog, view: &Arc<View>) -> bool {
     let is_alike = || is_as_compiled_now(catalog, view);

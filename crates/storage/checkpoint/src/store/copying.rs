@@ -12,11 +12,11 @@ use crate::format::{self, Blob, Shard};
 
 /// Ends the name of a named value's second object.
 const COPY: &str = "-copy";
+/// A named value is smaller than this.
+const MOST_MENDED_BYTES: usize = 128;
 
 /// The name and the content of each object of a blob.
 pub struct BlobObjects(pub(super) Vec<(String, Bytes)>);
-/// A named value is smaller than this.
-const MOST_MENDED_BYTES: usize = 128;
 
 impl Store {
     /// The part of the storage that is in this folder.

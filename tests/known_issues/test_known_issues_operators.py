@@ -1,0 +1,57 @@
+"""Losses of which nothing that is left bears witness. See journal/limits-that-remain.md."""
+
+import contextlib
+import subprocess
+from pathlib import Path
+
+from support.harness import Cluster, eventually
+from support.identity import NO_CHECKPOINTS, assert_holds, await_checkpoints, back_up, define, empty, feed, restore, small
+from support.secured import Credentials
+from support.stalls import known_wrong, should_be
+
+
+@known_wrong("no node remembers the lost entries")
+def test_a_log_that_is_set_back_while_every_witness_loses_its_disk_halts(tmp_path: Path) -> None:
+    with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
+        define(cluster)
+        feed(cluster, 0)
+        back_up(cluster, tmp_path)
+        feed(cluster, 1)
+        assert_holds(cluster, 2)
+        names = [it["id"] for it in cluster.nodes() if it["role"] != "log"]
+    restore(cluster, tmp_path)
+    empty(cluster, *names)
+    with cluster:
+        assert_holds(cluster, 1)
+        should_be(b"halt" in cluster.request("GET", "/readyz")[1], True)
+
+
+@known_wrong("an original cannot know of a copy that has never run")
+def test_a_copy_that_waits_keeps_its_checkpoints_in_a_shared_store(tmp_path: Path) -> None:
+    with small(tmp_path / "original", "--checkpoints", tmp_path / "store", "--checkpoint-interval-ms", 200) as original:
+        define(original)
+        await_checkpoints(original, 2)
+        back_up(original, tmp_path / "copy")
+        needed = set(tmp_path.glob("store/*/*-*.*.?"))
+        assert needed
+        eventually(lambda: await_checkpoints(original, 1) or not all(it.exists() for it in needed))
+        should_be(all(it.exists() for it in needed), True)
+
+
+@known_wrong("0.2.0 kept no list of removed users")
+def test_a_name_that_an_earlier_release_removed_is_not_given_to_a_newcomer(tmp_path: Path) -> None:
+    credentials = Credentials(tmp_path)
+    credentials.add_user("feed", "--produce", "s")
+    credentials.command("remove-user", "feed")
+    (tmp_path / "removed-users.txt").unlink()
+    with contextlib.suppress(subprocess.CalledProcessError):
+        credentials.add_user("feed", "--produce", "s")
+    should_be('"feed"' in (tmp_path / "users.json").read_text(), False)
+
+
+@known_wrong("a late put looks like the first of a new key, once the deletion is forgotten")
+def test_a_record_that_is_later_than_its_table_remembers_revives_no_row(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE t (k INT PRIMARY KEY, ts INT) WITH (version_column = 'ts', remember_deletions = '100 ms')")
+    cluster.sql("INSERT INTO t VALUES (1, 5)")
+    cluster.sql("DELETE FROM t")
+    should_be(eventually(lambda: cluster.sql("INSERT INTO t VALUES (1, 1)") or cluster.sql("SELECT * FROM t")), [])
