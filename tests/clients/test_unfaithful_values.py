@@ -121,14 +121,3 @@ def test_an_integer_beside_a_double_in_a_frame_stays_one_and_a_path_still_leads_
         ('{"l": null, "n": null}', None),
         (None, None),
     ]
-
-
-def test_decimals_in_a_frame_keep_their_own_scales(cluster: Cluster) -> None:
-    cluster.sql("CREATE TABLE priced (k INT, doc JSONB, n NUMERIC(30, 2)) WITH (fields = 'n = doc.n')")
-    documents = [{"l": [Decimal("0.5"), Decimal(3)], "n": Decimal("1.5")}, {"l": [], "n": Decimal("12345678901234567890.25")}]
-    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("priced")) as producer:
-        producer.send(pd.DataFrame({"k": range(2), "doc": documents}), visible=True)
-    assert cluster.sql("SELECT doc::text, n FROM priced ORDER BY k") == [
-        ('{"l": [0.5, 3], "n": 1.5}', Decimal("1.5")),
-        ('{"l": [], "n": 12345678901234567890.25}', Decimal("12345678901234567890.25")),
-    ]

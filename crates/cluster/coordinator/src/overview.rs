@@ -9,7 +9,7 @@ use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, ViewWork, 
 
 use crate::Policy;
 use crate::building::views::Views;
-use crate::detecting::liveness::Liveness;
+use crate::detecting::liveness::{Heard, Liveness};
 use crate::nodes::drains::Drains;
 
 const ALWAYS_LISTED_VIEWS: usize = 128;
@@ -36,16 +36,8 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
     let listed = BTreeSet::from_iter(liveness.all().map(|(node, _)| &*node.name));
     let gone = liveness.roll.gone(liveness.now);
     status.gone = gone.filter(|it| !listed.contains(&*it.node)).collect();
-    let living = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
-    let living: BTreeSet<_> = living.map(|(node, _)| &node.name).collect();
-    let mut by_silence = Vec::from_iter(liveness.all().map(|(node, _)| node));
-    by_silence.sort_by_key(|node| Reverse(liveness.silence(node)));
-    let latest = BTreeMap::from_iter(by_silence.into_iter().map(|node| (&node.name, node)));
-    for (node, heard) in liveness.all() {
+    for (node, heard) in present_runs(liveness) {
         let dead = liveness.is_dead(node);
-        if dead && (living.contains(&node.name) || latest[&node.name] != node) {
-            continue;
-        }
         status.nodes.push(NodeStatus {
             node: node.name.to_string(),
             role: node.role.name().into(),
@@ -97,6 +89,14 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
         }));
     }
     status
+}
+
+/// The living nodes, and for each other name the one that was heard last.
+fn present_runs(liveness: &Liveness) -> impl Iterator<Item = (&Node, &Heard)> {
+    let mut all = Vec::from_iter(liveness.all().map(|(node, _)| node));
+    all.sort_by_key(|node| (!liveness.is_dead(node), Reverse(liveness.silence(node))));
+    let best = BTreeMap::from_iter(all.into_iter().map(|node| (&node.name, node)));
+    (liveness.all()).filter(move |(node, _)| !liveness.is_dead(node) || best[&node.name] == *node)
 }
 
 fn checkpoints(state: &ControlState) -> Vec<CheckpointStatus> {

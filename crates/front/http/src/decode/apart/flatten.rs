@@ -35,7 +35,7 @@ pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejec
         let column = &target.stream.columns[at];
         let mismatch = |error| Rejection::mismatch(column, error).at_row(0);
         let array = match is_json && column.ty.is_number() {
-            true => numbers(&array, column.ty),
+            true => numbers(&array),
             false => flat(array, column),
         };
         Ok((&column.name, array.map_err(mismatch)?, true))
@@ -176,20 +176,14 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
     }
 }
 
-/// The Python client sends a field as JSON if its numbers have several forms, so that a document keeps each.
-/// A decimal takes their digits. Otherwise large integers would be rounded, so they are refused.
-fn numbers(json: &ArrayRef, ty: Type) -> Result<ArrayRef, String> {
+/// The Python client sends a field as JSON if it has both integers and doubles, so that a document keeps each.
+/// Large integers would be rounded, so they are refused.
+fn numbers(json: &ArrayRef) -> Result<ArrayRef, String> {
     let texts = cast(json, &DataType::Utf8).map_err(|error| error.to_string())?;
-    if matches!(ty, Type::Decimal { .. }) {
-        return Ok(texts);
-    }
     let number = |text: &str| {
         let double = text.trim_matches('"').parse::<f64>().ok();
-        let whole = text
-            .split_once('.')
-            .filter(|it| it.1.bytes().all(|it| it == b'0'));
-        let whole = whole.map_or(text, |it| it.0).parse::<i128>();
-        let is_exact = |double: &f64| whole.map_or(true, |it| *double as i128 == it);
+        let is_exact =
+            |double: &f64| (text.parse::<i128>()).map_or(true, |it| *double as i128 == it);
         (double.filter(is_exact)).ok_or("JSON that is not a number which a double holds")
     };
     let numbers = (texts.as_string::<i32>().iter()).map(|it| it.map(number).transpose());
