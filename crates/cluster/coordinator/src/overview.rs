@@ -1,5 +1,6 @@
 //! The cluster's [`Status`], put together from the control state and the heartbeats.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_control::{Blob, ControlState, Node, Role, Subject, is_kept};
@@ -8,7 +9,7 @@ use skewproof_net::{CheckpointStatus, NodeReport, NodeStatus, Status, ViewWork, 
 
 use crate::Policy;
 use crate::building::views::Views;
-use crate::detecting::liveness::Liveness;
+use crate::detecting::liveness::{Heard, Liveness};
 use crate::nodes::drains::Drains;
 
 const ALWAYS_LISTED_VIEWS: usize = 128;
@@ -35,13 +36,8 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
     let listed = BTreeSet::from_iter(liveness.all().map(|(node, _)| &*node.name));
     let gone = liveness.roll.gone(liveness.now);
     status.gone = gone.filter(|it| !listed.contains(&*it.node)).collect();
-    let living = liveness.all().filter(|(node, _)| !liveness.is_dead(node));
-    let living: BTreeSet<_> = living.map(|(node, _)| &node.name).collect();
-    for (node, heard) in liveness.all() {
+    for (node, heard) in present_runs(liveness) {
         let dead = liveness.is_dead(node);
-        if dead && living.contains(&node.name) {
-            continue;
-        }
         status.nodes.push(NodeStatus {
             node: node.name.to_string(),
             role: node.role.name().into(),
@@ -93,6 +89,14 @@ pub fn status(state: &ControlState, liveness: &Liveness, views: &Views, policy: 
         }));
     }
     status
+}
+
+/// The living nodes, and for each other name the one that was heard last.
+fn present_runs(liveness: &Liveness) -> impl Iterator<Item = (&Node, &Heard)> {
+    let mut all = Vec::from_iter(liveness.all().map(|(node, _)| node));
+    all.sort_by_key(|node| (!liveness.is_dead(node), Reverse(liveness.silence(node))));
+    let best = BTreeMap::from_iter(all.into_iter().map(|node| (&node.name, node)));
+    (liveness.all()).filter(move |(node, _)| !liveness.is_dead(node) || best[&node.name] == *node)
 }
 
 fn checkpoints(state: &ControlState) -> Vec<CheckpointStatus> {
