@@ -33,14 +33,10 @@ def connect(cluster: Cluster) -> HTTPConnection:
     return HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
 
 
-def post(
-    cluster: Cluster, stream: str, n: int, query: str = ""
-) -> tuple[int, int, dict[str, Any]]:
+def post(cluster: Cluster, stream: str, n: int, query: str = "") -> tuple[int, int, dict[str, Any]]:
     """Sends the record with the number `n`. Returns the status, the relation that the answer names, and its body."""
     with closing(connect(cluster)) as connection:
-        path = (
-            f"/v1/streams/{stream}/records?producer=p&sequence={n}&wait=visible{query}"
-        )
+        path = f"/v1/streams/{stream}/records?producer=p&sequence={n}&wait=visible{query}"
         connection.request("POST", path, ndjson([{"n": n}]), {"Content-Type": NDJSON})
         answer = connection.getresponse()
         said = json.load(answer)
@@ -51,15 +47,11 @@ def post(
         )
 
 
-def test_records_enter_while_their_answer_waits_for_a_marker(
-    cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor
-) -> None:
+def test_records_enter_while_their_answer_waits_for_a_marker(cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor) -> None:
     cluster.sql("CREATE STREAM prompt (n INT)")
     catch_up(cluster)
     with relay.holding(b"Marker"):
-        posting = pool.submit(
-            cluster.produce, "prompt", "p", 0, ndjson([{"n": 1}]), gateway=1
-        )
+        posting = pool.submit(cluster.produce, "prompt", "p", 0, ndjson([{"n": 1}]), gateway=1)
         cluster.await_rows("SELECT n FROM prompt", [(1,)])
         assert not posting.done()
     posting.result()
@@ -68,26 +60,18 @@ def test_records_enter_while_their_answer_waits_for_a_marker(
 def test_a_put_that_is_confirmed_is_not_lost_with_a_rotated_table(
     cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor
 ) -> None:
-    cluster.sql(
-        "CREATE TABLE t (v TEXT PRIMARY KEY); CREATE TABLE archive (v TEXT PRIMARY KEY)"
-    )
+    cluster.sql("CREATE TABLE t (v TEXT PRIMARY KEY); CREATE TABLE archive (v TEXT PRIMARY KEY)")
     catch_up(cluster)
     with relay.holding(b"a late put"):
-        posting = pool.submit(
-            cluster.produce, "t", "p", 0, ndjson([{"v": "a late put"}]), gateway=1
-        )
+        posting = pool.submit(cluster.produce, "t", "p", 0, ndjson([{"v": "a late put"}]), gateway=1)
         assert relay.is_holding.wait(PATIENCE)
         cluster.sql("ALTER TABLE t RENAME TO old; CREATE TABLE t (v TEXT PRIMARY KEY)")
         cluster.sql("INSERT INTO archive SELECT * FROM old; DROP TABLE old")
     posting.result()
-    cluster.await_rows(
-        "SELECT v FROM t UNION ALL SELECT v FROM archive", [("a late put",)]
-    )
+    cluster.await_rows("SELECT v FROM t UNION ALL SELECT v FROM archive", [("a late put",)])
 
 
-def test_a_read_of_a_renamed_table_has_the_puts_that_were_confirmed_before(
-    cluster: Cluster, pool: ThreadPoolExecutor
-) -> None:
+def test_a_read_of_a_renamed_table_has_the_puts_that_were_confirmed_before(cluster: Cluster, pool: ThreadPoolExecutor) -> None:
     cluster.sql("CREATE TABLE uncut (n INT PRIMARY KEY); SELECT * FROM uncut")
     cluster.kill("coordinator-0", signal.SIGSTOP)
     try:
@@ -108,9 +92,7 @@ CHANGES = {
 
 
 @pytest.mark.parametrize("name", CHANGES)
-def test_a_channels_late_batches_are_saved_in_order_under_the_new_names(
-    cluster: Cluster, relay: Relay, name: str
-) -> None:
+def test_a_channels_late_batches_are_saved_in_order_under_the_new_names(cluster: Cluster, relay: Relay, name: str) -> None:
     cluster.sql(f"CREATE TABLE {name} (k INT PRIMARY KEY, v TEXT)")
     catch_up(cluster)
     with closing(Channel(connect(cluster), "")) as channel:
@@ -125,9 +107,7 @@ def test_a_channels_late_batches_are_saved_in_order_under_the_new_names(
     # On a slow host an append is given up, and its sender is told so.
     assert set(statuses) <= {200, 503}
     if statuses == [200] * 3:
-        cluster.await_rows(
-            f"SELECT k, v FROM {name} ORDER BY k", [(1, "held back"), (2, "later")]
-        )
+        cluster.await_rows(f"SELECT k, v FROM {name} ORDER BY k", [(1, "held back"), (2, "later")])
 
 
 def test_a_batch_that_names_its_relation_enters_no_other(cluster: Cluster) -> None:
@@ -157,9 +137,7 @@ def test_a_rotated_table_answers_for_its_numbers_after_it_is_dropped(cluster: Cl
     assert post(cluster, "gone", 1, f"&relation={new}")[0] == 409
 
 
-def test_a_batch_whose_answer_is_lost_at_a_rotation_counts_once(
-    cluster: Cluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
+def test_a_batch_whose_answer_is_lost_at_a_rotation_counts_once(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster.sql("CREATE STREAM resent (n INT)")
     ask = Gateways._ask
 
@@ -169,18 +147,12 @@ def test_a_batch_whose_answer_is_lost_at_a_rotation_counts_once(
         cluster.sql(ROTATE.format("resent"))
         raise ConnectionResetError
 
-    with closing(
-        skewproof.Client(cluster.http_urls[:1]).producer("resent")
-    ) as producer:
+    with closing(skewproof.Client(cluster.http_urls[:1]).producer("resent")) as producer:
         producer.send([{"n": 0}])
         monkeypatch.setattr(Gateways, "_ask", lose_answer)
         producer.send([{"n": 1}])
         producer.send([{"n": 2}], visible=True)
-        cluster.sql(
-            "ALTER STREAM resent RENAME TO resent_new; CREATE STREAM resent (n INT)"
-        )
+        cluster.sql("ALTER STREAM resent RENAME TO resent_new; CREATE STREAM resent (n INT)")
         producer.send([{"n": 3}], visible=True)
-    assert cluster.sql(
-        "SELECT n FROM resent_old UNION ALL SELECT -n FROM resent_new ORDER BY 1"
-    ) == [(-2,), (0,), (1,)]
+    assert cluster.sql("SELECT n FROM resent_old UNION ALL SELECT -n FROM resent_new ORDER BY 1") == [(-2,), (0,), (1,)]
     assert cluster.sql("SELECT n FROM resent") == [(3,)]
