@@ -674,9 +674,16 @@ impl Cells {
         version: Version,
         begin: impl FnOnce(&mut Responder) -> Answering,
     ) -> Option<Box<CellRead>> {
-        let cache = (self.cells.get_mut(&cell).zip(reader))
-            .and_then(|(hosted, reader)| hosted.readers.remove(&reader));
-        let mut responder = cache.map_or_else(Responder::default, |(responder, _)| responder);
+        let cache = (self.cells.get_mut(&cell).zip(reader)).map(|(hosted, reader)| {
+            let cache = hosted
+                .readers
+                .remove(&reader)
+                .map(|(responder, _)| responder);
+            let since = cache.as_ref().map_or(version, Responder::version);
+            hosted.subscribed.note(reader, [since, version]);
+            cache
+        });
+        let mut responder = cache.flatten().unwrap_or_default();
         Some(Box::new(CellRead {
             cell,
             reader,
@@ -716,8 +723,14 @@ impl Cells {
     /// Keeps the cache of a subscription whose request has been answered.
     pub fn end_read(&mut self, read: CellRead) {
         if let Some((hosted, reader)) = self.cells.get_mut(&read.cell).zip(read.reader) {
+            hosted.subscribed.note(reader, [read.version; 2]);
             (hosted.readers).insert(reader, (read.responder, Instant::now()));
         }
+    }
+
+    /// Has no cell [spare](crate::subscribed) this version, or an older one.
+    pub fn give_up(&mut self, too_old: Version) {
+        (self.cells.values_mut()).for_each(|it| it.subscribed.give_up(too_old));
     }
 
     /// Charges `view` for time that was spent reading it, or another view on its behalf.

@@ -38,6 +38,7 @@ use crate::resync::{Resync, insert_netted};
 use crate::sampling::Sampling;
 use crate::shadowing::{Missed, Shadowing};
 use crate::speed::Speed;
+use crate::subscribed::Subscribed;
 use crate::task::TaskCost;
 
 /// No row is expected to be inserted faster than this.
@@ -175,6 +176,7 @@ pub struct Hosted {
     sampling: Sampling,
     pub task_cost: TaskCost,
     pub readers: Readers,
+    pub subscribed: Subscribed,
 }
 
 impl Hosted {
@@ -223,6 +225,7 @@ impl Hosted {
             sampling: Sampling::default(),
             task_cost: TaskCost::default(),
             readers: BTreeMap::new(),
+            subscribed: Subscribed::default(),
         }
     }
 
@@ -529,6 +532,7 @@ impl Hosted {
         let derived = self.derived.take(version);
         // A cell that is behind keeps only what readers still need, as it would if it had kept up.
         let newest = self.queue[self.queue.len() - 1].cut.clone();
+        let spared = self.subscribed.spared(version, newest.hold.too_old);
         self.add(0, derived)?;
         let (Some(next), Some(mut contents)) = (self.queue.front_mut(), self.contents.take())
         else {
@@ -581,7 +585,7 @@ impl Hosted {
             let done = apply(
                 cell,
                 (from, is_urgent, may_reseal),
-                (cut, &newest.hold),
+                (cut, &newest.hold, &spared),
                 &sections,
                 &gained,
                 resync,
@@ -743,11 +747,12 @@ fn own(contents: &mut Rc<Contents>) -> &mut Contents {
     Rc::get_mut(contents).expect("no task starts during a loan")
 }
 
-/// Applies one version to a cell that answers reads from version `from` onwards. It then keeps the versions in `hold`.
+/// Applies one version to a cell that answers reads from version `from` onwards. It then keeps the versions in `hold`,
+/// and those that are `spared`.
 fn apply(
     cell: &mut Cell,
     (from, is_urgent, may_reseal): (Version, bool, bool),
-    (cut, hold): (Rc<CutInfo>, &Hold),
+    (cut, hold, spared): (Rc<CutInfo>, &Hold, &[Version]),
     sections: &[Section],
     gained: &[Repartition],
     resync: Option<Box<Resync>>,
@@ -775,7 +780,8 @@ fn apply(
     let rows = insert_sections(cell, sections)?;
     freeze(cell);
     cell.seal(cut.version);
-    let pinned = &Vec::from_iter(hold.pins_of(view, is_urgent).filter(|pin| *pin >= from));
+    let pinned = hold.pins_of(view, is_urgent).chain(spared.iter().copied());
+    let pinned = &Vec::from_iter(pinned.filter(|pin| *pin >= from));
     let held_from = hold.start_for(view);
     cell.retain(held_from.max(baseline).min(cut.version), pinned);
     let bytes = sections.iter().map(|section| section.rows.len()).sum();
@@ -852,6 +858,31 @@ mod tests {
             hosted.forget_idle_readers(start + 10 * timing::READER_LIFETIME);
             assert_eq!(hosted.readers.len(), pinned.len());
         }
+    }
+
+    #[test]
+    fn a_subscription_keeps_its_version_unless_this_worker_is_the_one_that_cannot_afford_it() {
+        let mut hosted = hosted();
+        let keeps_the_first = |hosted: &mut Hosted, version| {
+            let cut = Rc::new(CutInfo {
+                version,
+                time_micros: 0,
+                hold: Hold {
+                    from: version,
+                    too_old: version - 1,
+                    ..Hold::default()
+                },
+                checkpoint_attempt: None,
+            });
+            (hosted.receive(cut, Vec::new(), Vec::new(), Instant::now())).unwrap();
+            hosted.run(Input::Version, || true).unwrap();
+            hosted.idle().unwrap().0.at(1).is_some()
+        };
+        assert!(keeps_the_first(&mut hosted, 1));
+        hosted.subscribed.note(7, [1, 1]);
+        assert!(keeps_the_first(&mut hosted, 2) && keeps_the_first(&mut hosted, 3));
+        hosted.subscribed.give_up(1);
+        assert!(!keeps_the_first(&mut hosted, 4));
     }
 
     #[test]

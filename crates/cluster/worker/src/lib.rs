@@ -38,6 +38,7 @@ mod shadowing;
 #[cfg(test)]
 mod shadowing_tests;
 mod speed;
+mod subscribed;
 mod task;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -679,5 +680,6 @@ impl Worker {
         report.is_short_of_memory = is_short_of_memory;
         report.thread_seconds = self.endpoint.host().thread_seconds();
         report.ticks += 1;
+        self.cells.give_up(too_old);
     }
 }
