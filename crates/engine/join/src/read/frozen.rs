@@ -375,22 +375,47 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// Sets `found` for each of these values of the view's first keys that some segment may have. It reads no block.
+    /// Sets `found` for each of these whole keys that some segment may have. It reads no block.
     pub(super) fn note_frozen_keys(&self, keys: &[&[Value]], found: &mut [bool]) {
-        let Some((Frozen { tier, .. }, first)) = self.frozen().zip(keys.first()) else {
+        self.seek_keys(keys, |_, _, blocks| {
+            blocks.iter().for_each(|(_, key)| found[*key] = true)
+        });
+    }
+
+    /// Adds the frozen ids of some whole keys, and of any others that have their ordinals.
+    pub(super) fn add_frozen_ids(&self, keys: &[&[Value]], ids: &mut Vec<u32>) {
+        self.seek_keys(keys, |frozen, sought, blocks| {
+            frozen.search(sought, blocks, |_, id| ids.push(id))
+        });
+    }
+
+    /// Shows `visit` the search for some values of the view's first keys, which give all the root factor's.
+    fn seek_keys(
+        &self,
+        keys: &[&[Value]],
+        visit: impl FnOnce(Frozen<'_>, Sought<'_>, &[(Address, usize)]),
+    ) {
+        let Some(frozen @ Frozen { tier, .. }) = self.frozen().filter(|_| !keys.is_empty()) else {
             return;
         };
-        let known = &self.cell.program.key_columns[..first.len()];
-        let (columns, types) = (tier.layout.longest_prefix(known), &self.relation(0).types);
+        let (columns, types) = (Vec::from_iter(0..tier.layout.keys), &self.relation(0).types);
+        let source = |column: &usize| {
+            self.cell
+                .program
+                .key_columns
+                .iter()
+                .position(|it| it == column)
+        };
+        let sources = Vec::from_iter(
+            columns
+                .iter()
+                .map(|it| source(it).expect("the keys are whole")),
+        );
         let (mut values, mut ordinals) = (Dictionary::default(), Vec::new());
-        let sources = columns
-            .iter()
-            .filter_map(|it| known.iter().position(|key| key == it));
-        let sources = Vec::from_iter(sources.zip(&columns));
         for key in keys {
-            for &(at, column) in &sources {
+            for (&at, &ty) in sources.iter().zip(types) {
                 // Any word will do for a value that no row could have.
-                let word = as_type(&key[at], types[*column]).map_or(0, |it| values.intern(&it));
+                let word = as_type(&key[at], ty).map_or(0, |it| values.intern(&it));
                 ordinals.push(tier.layout.ordinal(word, values.boxes()));
             }
         }
@@ -399,10 +424,7 @@ impl<'a> Reading<'a> {
             ordinals: &ordinals,
             len: keys.len(),
         };
-        match columns.is_empty() {
-            true => found.fill(true),
-            false => (tier.blocks_for(sought).iter()).for_each(|(_, key)| found[*key] = true),
-        }
+        visit(frozen, sought, &tier.blocks_for(sought));
     }
 
     /// How many blocks a [lookup](Self::lookup) of these values would search. It reads none.

@@ -91,16 +91,35 @@ impl<'a> Reading<'a> {
         }
     }
 
-    /// For each of these values of the view's first keys, `false` if it surely has no entry.
-    /// It looks for them all at once, so that their cache misses overlap.
+    /// For each of these values of the view's first keys, `false` if it surely has no entry. It reads no frozen block.
     pub fn may_have(&self, keys: &[&[Value]]) -> Vec<bool> {
+        let Some(rows) = self.find_all(keys) else {
+            return vec![true; keys.len()];
+        };
+        let mut found = Vec::from_iter(rows.into_iter().map(|row| row != NO_ROW));
+        self.note_frozen_keys(keys, &mut found);
+        found
+    }
+
+    /// The ids of the entries with these values of the view's first keys, and seldom some others. `None` unless
+    /// they name one entry each. Each frozen block is read once for all of them.
+    pub fn lookup_all(&self, keys: &[&[Value]]) -> Option<Vec<u32>> {
+        let mut rows = self.find_all(keys)?;
+        rows.retain(|row| *row != NO_ROW);
+        let mut ids = Vec::from_iter(self.matching(&rows, &[]).map(|(id, _)| id));
+        self.add_frozen_ids(keys, &mut ids);
+        ids.sort_unstable();
+        ids.dedup();
+        Some(ids)
+    }
+
+    /// The hot row that each may have, if they are whole keys of the root factor. Their cache misses overlap.
+    fn find_all(&self, keys: &[&[Value]]) -> Option<Vec<u32>> {
         let program = &self.cell.program;
         let source = |column: &usize| program.key_columns.iter().position(|held| held == column);
         let sources = Option::<Vec<_>>::from_iter(program.factors[0].columns.iter().map(source));
         let is_given = |source: &usize| keys.iter().all(|key| *source < key.len());
-        let Some(sources) = sources.filter(|it| it.iter().all(is_given)) else {
-            return vec![true; keys.len()];
-        };
+        let sources = sources.filter(|it| it.iter().all(is_given))?;
         let (mut words, mut found) = (Vec::new(), vec![NO_ROW; keys.len()]);
         for (keys, found) in keys.chunks(STRIDE).zip(found.chunks_mut(STRIDE)) {
             words.clear();
@@ -111,9 +130,7 @@ impl<'a> Reading<'a> {
             }
             self.factor(0).table.find_all(&words, found);
         }
-        let mut found = Vec::from_iter(found.into_iter().map(|row| row != NO_ROW));
-        self.note_frozen_keys(keys, &mut found);
-        found
+        Some(found)
     }
 
     /// The [`Entry::id`] of every hot entry is under this. See [`Self::stretches`] for the others.

@@ -7,7 +7,7 @@ use skewproof_join::{Reading, STRIDE};
 
 use crate::cell::local::Local;
 use crate::cell::share::{Counting, Share};
-use crate::{Key, Map};
+use crate::{Key, Map, Set};
 
 #[derive(Default)]
 pub(crate) struct Gathering {
@@ -17,6 +17,8 @@ pub(crate) struct Gathering {
     unsought: Vec<Key>,
     /// The ids that have yet to be read for them.
     unread: Vec<u32>,
+    /// All that have been found, if a group has only one. Looking for another group may find it again.
+    found: Set<u32>,
     kept: Map<Key, Share>,
     /// The ids whose entries have yet to be replaced in the kept shares.
     changed: Vec<u32>,
@@ -84,11 +86,10 @@ impl Gathering {
             return None;
         }
         if self.unread.len() < STRIDE {
-            for key in (self.unsought).split_off(self.unsought.len().saturating_sub(STRIDE)) {
-                let fixed = Vec::from_iter(key.iter().cloned().enumerate());
-                let found = local.reading.lookup(&fixed, usize::MAX);
-                self.unread.extend(found.into_iter().flat_map(|it| it.0));
-            }
+            let keys = (self.unsought).split_off(self.unsought.len().saturating_sub(STRIDE));
+            let ids = local.ids_of(&keys).into_iter();
+            let is_new = |id: &u32| local.has_distinct() || self.found.insert(*id);
+            self.unread.extend(ids.filter(is_new));
         }
         let ids = (self.unread).split_off(self.unread.len().saturating_sub(STRIDE));
         let counting = Counting::new(local, self.is_whole);

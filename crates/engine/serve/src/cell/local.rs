@@ -9,6 +9,7 @@ use skewproof_hypercube::Spans;
 use skewproof_join::{Bounds, FIRST_FROZEN_ID, Reading, RootRows};
 use skewproof_query::{Value, View};
 
+use crate::Key;
 use crate::protocol::key_set::KeySet;
 use crate::ranking::Scales;
 
@@ -95,6 +96,20 @@ impl Local<'_> {
             ends.is_none_or(|[least, greatest]| (least..=greatest).contains(value))
         };
         keys.slices().any(|mut fixed| fixed.all(is_within))
+    }
+
+    /// The ids of some groups' entries in ascending order, and seldom those of others. An index must find them.
+    pub fn ids_of(&self, groups: &[Key]) -> Vec<u32> {
+        let keys = Vec::from_iter(groups.iter().map(|key| &key[..]));
+        self.reading.lookup_all(&keys).unwrap_or_else(|| {
+            let found = keys.iter().filter_map(|key| {
+                let fixed = Vec::from_iter(key.iter().cloned().enumerate());
+                self.reading.lookup(&fixed, usize::MAX)
+            });
+            let mut ids = Vec::from_iter(found.flat_map(|(ids, _)| ids));
+            ids.sort_unstable();
+            ids
+        })
     }
 
     /// How many frozen blocks it takes to [look up](Self::look_up) these slices.

@@ -214,15 +214,10 @@ impl Responder {
         let Some((id, mut keys)) = task.remirrored.pop_first() else {
             return Stage::NextReport;
         };
-        let (most, mut ids) = (self.rows_per_step.max(1), Vec::new());
-        for key in keys.drain(keys.len().saturating_sub(most)..) {
-            let fixed = Vec::from_iter(key.iter().cloned().enumerate());
-            let found = local.reading.lookup(&fixed, usize::MAX);
-            ids.extend(found.into_iter().flat_map(|it| it.0));
-        }
+        let most = self.rows_per_step.max(1);
+        let mut ids = local.ids_of(&keys.split_off(keys.len().saturating_sub(most)));
         task.remirrored
             .extend((!keys.is_empty()).then_some((id, keys)));
-        ids.sort_unstable();
         ids.dedup();
         if let Some(watch) = find_watch(&mut self.watches, id) {
             ids.iter().for_each(|&id| watch.forget_skip_bound(id));

@@ -22,8 +22,9 @@ const SPARE_SUSPECTS: usize = 512;
 /// So many groups with margins count as one suspect.
 const MARGINS_PER_SUSPECT: usize = 16;
 
-/// Suspects beyond so many are mirrored at once, where that can be done. Their leaders then take a round more.
-const MOST_NEWCOMERS: usize = 2048;
+/// Suspects beyond the depth and so many are mirrored at once, where that can be done, and not followed first.
+/// A leader among them then takes a round more.
+const MOST_NEWCOMERS: usize = 64;
 
 /// The factor by which precision is raised.
 const PRECISION_STEP: u8 = 4;
@@ -88,7 +89,7 @@ impl Tracker {
             .is_some()
         {
             self.retry_versions = self.retry_versions.saturating_mul(4);
-            let parts = self.parts_to_retry(room);
+            let parts = self.parts_to_retry(room.min(self.room_for_newcomers(links)));
             if parts != Some(self.compiled.parts) {
                 self.retry_at = Some(version.saturating_add(self.retry_versions));
             }
@@ -160,8 +161,7 @@ impl Tracker {
         let most = self
             .depth
             .saturating_mul(4)
-            .saturating_add(SPARE_SUSPECTS + room / 2)
-            .saturating_sub(self.mirror.len());
+            .saturating_add(SPARE_SUSPECTS + room / 2);
         std::iter::successors(Some(COARSEST), |last| last.checked_mul(PRECISION_STEP))
             .take_while(|&coarser| coarser < precision)
             .find(|&coarser| self.tally.suspects_at(threshold, precision, coarser) <= most)
@@ -197,7 +197,7 @@ impl Tracker {
         // that needs several may be skipped. So a crowd may double in one round.
         let crowd = self.followed + self.tally.margins.len() + self.mirror.len();
         let spare = match self.can_mirror(links) {
-            true if self.has_settled => crowd.clamp(SPARE_SUSPECTS, MOST_NEWCOMERS),
+            true if self.has_settled => MOST_NEWCOMERS,
             true => SPARE_SUSPECTS,
             false => crowd.max(SPARE_SUSPECTS),
         };

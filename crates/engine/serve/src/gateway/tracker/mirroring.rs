@@ -15,12 +15,16 @@ use crate::gateway::links::{Links, Replacement};
 use crate::protocol::search::{Lead, Parts, cells_meeting};
 use crate::ranking::mirror::Mirrored;
 use crate::ranking::rank::{self, Direction, Place, Rank, is_within};
-use crate::ranking::tally::bound_of_parts;
+use crate::ranking::tally::{COARSEST, bound_of_parts};
 
-/// So many groups may always be mirrored. Beyond that, a finer tally costs less than mirroring more
-/// than [`MIRRORED_PER_ENTRY`] groups for every entry of a cell.
+/// So many groups may always be mirrored. The other limits are for each of a cell's entries, since a group costs every
+/// cell a search, and a finer tally costs each a scan.
 const SPARE_MIRRORED: usize = 8192;
-const MIRRORED_PER_ENTRY: usize = 2;
+/// The coarsest tally may open with so many. Most of a later crowd is false suspects, so it takes fewer of those.
+const MIRRORED_AT_FIRST: f64 = 0.5;
+const MIRRORED_LATER: f64 = 0.0625;
+/// Any other takes far more, since the finest one looks at frozen parts whenever one of their sides changes.
+const MIRRORED_BEFORE_FINEST: f64 = 2.0;
 
 /// A mirror is busy if it gets more formulas in a step than this, than one for each [`GROUPS_PER_FORMULA`], and than
 /// one for each [`ENTRIES_PER_FORMULA`] of the view. What a finer tally costs at each version grows with the view.
@@ -242,10 +246,24 @@ impl Tracker {
 
     /// How many groups may be mirrored before a finer tally would be cheaper.
     pub(super) fn mirror_room(&self, links: &Links) -> usize {
-        match self.can_mirror(links) && self.busy_steps < BUSY_STEPS {
-            true => SPARE_MIRRORED.max(links.mean_entries() * MIRRORED_PER_ENTRY),
-            false => 0,
+        match self.precision() {
+            _ if self.busy_steps >= BUSY_STEPS => 0,
+            Some(COARSEST) if self.has_settled => {
+                self.mirrored_at_first + self.room_for_newcomers(links)
+            }
+            Some(COARSEST) => self.room_for(MIRRORED_AT_FIRST, links),
+            _ => self.room_for(MIRRORED_BEFORE_FINEST, links),
         }
+    }
+
+    /// How many more may be mirrored for the sake of the coarsest tally.
+    pub(super) fn room_for_newcomers(&self, links: &Links) -> usize {
+        self.room_for(MIRRORED_LATER, links)
+    }
+
+    fn room_for(&self, per_entry: f64, links: &Links) -> usize {
+        let room = SPARE_MIRRORED.max((links.mean_entries() as f64 * per_entry) as usize);
+        room * usize::from(self.can_mirror(links))
     }
 
     /// Notes how many formulas have come since the last step.

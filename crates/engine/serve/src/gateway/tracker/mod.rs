@@ -108,6 +108,8 @@ pub(crate) struct Tracker {
     /// The groups whose margins are yet to be reconsidered.
     unreviewed: Vec<Key>,
     mirror: Mirror,
+    /// How many groups were mirrored when it first settled, or last became coarser.
+    mirrored_at_first: usize,
     /// Whether its last step left some suspects to be mirrored by later ones.
     is_paging: bool,
     /// Where the next review of the mirror starts.
@@ -165,6 +167,7 @@ impl Tracker {
             tally: Tally::default(),
             unreviewed: Vec::new(),
             mirror: Mirror::default(),
+            mirrored_at_first: 0,
             is_paging: false,
             reviewed: 0,
             busy_steps: 0,
@@ -478,6 +481,9 @@ impl Tracker {
             return Ok(self.reopen(self.search.parts, links));
         }
         debug_assert!(self.nominees.is_empty(), "a nominee was not completed");
+        if !self.has_settled {
+            self.mirrored_at_first = self.mirror.len();
+        }
         (self.completions, self.has_settled, self.is_loosened) = (0, true, false);
         Ok(Progress::Settled)
     }

@@ -88,6 +88,7 @@ impl Tracker {
             Some(Change::Coarsening { to, keys }) if keys.is_empty() => {
                 self.tell_precision(to, links);
                 self.tally.lower();
+                self.mirrored_at_first = self.mirror.len();
                 None
             }
             Some(Change::Coarsening { to, mut keys }) => {
