@@ -26,5 +26,4 @@ version does not spare the rows that were written lately. The effect on throughp
 ## What remains
 
 - A join of three or more sources that is no star, and a key's own row that leaves a range, still thaw all their partners at once.
-- A recovered cell now inserts its sources' rows as they come, which no test forces yet. A cell that has kept its rows through a resync still
-  compares them all in memory.
+- A cell that kept its rows through a resync compared them all in memory. [That has since been bounded](bug-resync-holds-a-table.md).

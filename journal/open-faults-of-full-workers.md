@@ -5,7 +5,6 @@ Testers (models) found each on real processes. No cure has been tried but where 
 | Script | Cause | Cure to try |
 |---|---|---|
 | `recoveries_kill_each_other` | A worker that restores cells holds 300 to 400 MiB beyond its `state_bytes`. Each kill moves cells to the others, and restarts a resync. [Repeated loads](bug-repeated-loads.md) were only a part. | One gate for all builds, with a budget on each worker. Count a build's buffers. |
-| `recovery_ends_workers` | `Resync` holds a surviving cell's whole share of a table in a `Netting`. | Compare by ranges of keys, or resync from the version of the interruption. |
 | `behind_once_rows_freeze` | Not profiled. | |
 | `ascending_keys_fill_memory` | A segment knows only each block's first key, so a key above them all is sought in the last block. Those searches have every segment's listing entered in the directory. | Keep each segment's last key. |
 | `second_copy_on_full_disk` | A segment leaves memory only for the disk or a checkpoint, and only first copies are saved. | Drop a second copy whose segments the disk refuses. |
