@@ -15,6 +15,7 @@ mod export;
 mod footprint;
 mod loader;
 mod pace;
+mod room;
 mod routing;
 mod sender;
 mod shelf;

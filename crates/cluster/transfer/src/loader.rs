@@ -21,6 +21,9 @@
 //! its cost. The loader therefore adjusts the number of rows in a step to the time that steps take.
 //! Inserts commute, so this timing affects only how long live versions wait, and never the cell's
 //! contents.
+//!
+//! An attached cell's history is only its latest input, and its steps are long because they wait for frozen rows.
+//! Smaller ones would wait more often. So it takes many pieces at once, as it would take a version.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, VecDeque};
@@ -33,6 +36,8 @@ use skewproof_net::Load;
 use tokio::time::Instant;
 
 const FIRST_STRIDE: usize = 4;
+/// An attached cell inserts about this much in a step.
+const BATCH_BYTES: usize = 256 << 10;
 /// The most encoded rows that one cell sets aside, from all its sources together.
 const MAX_HELD_BYTES: usize = 128 << 20;
 
@@ -66,11 +71,15 @@ pub struct Loader {
     by_source: BTreeMap<usize, Arrivals>,
     /// The rows that go before any load's.
     first: Arrivals,
-    strides: Strides,
+    steps: Steps,
 }
 
-/// How many rows of each alias to insert at once.
-type Strides = BTreeMap<usize, usize>;
+#[derive(Default)]
+struct Steps {
+    is_attached: bool,
+    /// Otherwise, how many rows of each alias to insert at once.
+    strides: BTreeMap<usize, usize>,
+}
 
 /// What has come from one source.
 #[derive(Default)]
@@ -116,8 +125,9 @@ impl Arrivals {
 }
 
 impl Loader {
-    /// Has some encoded rows inserted before any further load is confirmed.
+    /// Notes that the cell has been attached. Some encoded rows are inserted before any further load is confirmed.
     pub fn put_first(&mut self, pieces: impl Iterator<Item = (usize, Bytes)>) {
+        self.steps.is_attached = true;
         self.first.pieces.extend(pieces);
         self.first.bytes = self.first.pieces.iter().map(|it| it.1.len()).sum();
         self.first.is_inserting = true;
@@ -127,7 +137,7 @@ impl Loader {
     /// the piece that this step completed, or 0.
     pub fn advance(&mut self, cell: &mut Cell, load: &Load) -> anyhow::Result<(Loading, usize)> {
         if !self.first.pieces.is_empty() {
-            self.first.insert_some(cell, &mut self.strides)?;
+            self.first.insert_some(cell, &mut self.steps)?;
             return Ok((Loading::Unfinished, 0));
         }
         let held: usize = self.by_source.values().map(|source| source.bytes).sum();
@@ -135,7 +145,7 @@ impl Loader {
         if let Some(answer) = source.receive(load, held < MAX_HELD_BYTES) {
             return Ok((answer, 0));
         }
-        source.insert_some(cell, &mut self.strides)
+        source.insert_some(cell, &mut self.steps)
     }
 }
 
@@ -143,15 +153,18 @@ impl Arrivals {
     fn insert_some(
         &mut self,
         cell: &mut Cell,
-        strides: &mut Strides,
+        steps: &mut Steps,
     ) -> anyhow::Result<(Loading, usize)> {
         let Some((alias, bytes)) = self.pieces.front().filter(|_| self.is_inserting) else {
             return Ok((Loading::Finished, 0));
         };
+        if steps.is_attached {
+            return self.insert_batch(cell, *alias);
+        }
         let program = cell.program().clone();
         let decode = |bytes: &[u8]| program.decode(*alias, bytes).context("history's rows");
         let mut inputs = decode(bytes)?;
-        let stride = strides.entry(*alias).or_insert(FIRST_STRIDE);
+        let stride = steps.strides.entry(*alias).or_insert(FIRST_STRIDE);
         let (rows, end) = (inputs.len(), inputs.len().min(self.row + *stride));
         if (self.row, end) != (0, rows) {
             let chosen: Vec<u32> = (self.row as u32..end as u32).collect();
@@ -173,9 +186,33 @@ impl Arrivals {
             self.pieces.pop_front();
             (self.bytes, self.row) = (self.bytes - completed, 0);
         }
+        Ok((self.progress(), completed))
+    }
+
+    fn insert_batch(&mut self, cell: &mut Cell, alias: usize) -> anyhow::Result<(Loading, usize)> {
+        let (mut batch, mut bytes) = (Vec::new(), 0);
+        self.pieces.retain(|(of, rows)| {
+            let is_taken = *of == alias && bytes < BATCH_BYTES;
+            if is_taken {
+                batch.push(rows.clone());
+                bytes += rows.len();
+            }
+            !is_taken
+        });
+        self.bytes -= bytes;
+        let (encoded, started) = (
+            Vec::from_iter(batch.iter().map(|it| &it[..])),
+            Instant::now(),
+        );
+        let rows = (cell.insert_encoded(alias, &encoded)).context("history's rows")?;
+        tracing::trace!(alias, pieces = batch.len(), rows, took = ?started.elapsed(), "a batch");
+        Ok((self.progress(), bytes))
+    }
+
+    fn progress(&self) -> Loading {
         match self.pieces.is_empty() {
-            true => Ok((Loading::Finished, completed)),
-            false => Ok((Loading::Unfinished, completed)),
+            true => Loading::Finished,
+            false => Loading::Unfinished,
         }
     }
 }

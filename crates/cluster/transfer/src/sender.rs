@@ -134,7 +134,8 @@ impl StateSender {
             source,
             view,
             time_micros: build.time_micros,
-            load_bytes: PIECE_BYTES,
+            // A cell confirms nothing until it has been attached, and its sources should not wait for that.
+            load_bytes: (build.attached().next()).map_or(PIECE_BYTES, |_| MAX_LOAD_BYTES),
             sent_bytes: 0,
             own_cell: None,
         }

@@ -7,18 +7,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::{join_all, try_join, try_join_all};
+use futures::future::{try_join, try_join_all};
+use futures::{StreamExt, stream};
 use skewproof_checkpoint::{Error, Extent, Store};
 use skewproof_control::GridId;
 use skewproof_join::{Inputs, Kept, MemoryShelf, PageSlots, Program, SegmentFile, Shelf};
 
 use crate::checkpoint::manifest::{Listed, OldPages, PageContent, PageName};
 use crate::checkpoint::restorer::text;
+use crate::room::Room;
 use crate::{Blobs, Manifest};
 
 /// Pages are fetched in runs of about this size, and so many runs at once.
 const RUN_BYTES: u64 = 4 << 20;
 pub(super) const READ_AHEAD: usize = 4;
+/// A source holds this much that it has fetched, or one fetch if that is more. Sources do not share it, since one may
+/// wait for a cell that another has yet to attach.
+const AHEAD_BYTES: u64 = 24 << 20;
 
 /// Some pages in one pack, in its order.
 type Run = [Listed];
@@ -69,6 +74,13 @@ pub(super) struct Fetch<T> {
     note: T,
 }
 
+impl<T> Fetch<T> {
+    fn bytes(&self) -> u64 {
+        let extents = self.pages.iter().map(|it| it.extent).chain(self.segment);
+        extents.map(|it| it.bytes()).sum()
+    }
+}
+
 impl<T: Clone> Fetch<T> {
     pub fn all(mut pages: Vec<Listed>, note: &T) -> Vec<Self> {
         sort(&mut pages);
@@ -77,7 +89,10 @@ impl<T: Clone> Fetch<T> {
             segment: None,
             note: note.clone(),
         };
-        runs(&pages).into_iter().map(fetch).collect()
+        runs(&pages, |it| it.extent)
+            .into_iter()
+            .map(fetch)
+            .collect()
     }
 
     /// Frozen pages, with the whole segment that they refer to.
@@ -99,26 +114,29 @@ impl Reader {
     }
 
     /// Shows `visit` each byte string of each page.
-    pub async fn visit<T>(
+    pub async fn visit<'a, T>(
         &self,
-        fetches: &[Fetch<T>],
+        fetches: &'a [Fetch<T>],
         mut visit: impl AsyncFnMut(Piece<'_>, &Fetched, &T) -> Result<(), String>,
     ) -> Result<(), String> {
         // Reads go on while rows are delivered, so that a slow cell is not taken for a slow store.
-        let (sender, mut arrivals) = tokio::sync::mpsc::channel(READ_AHEAD);
+        let room = Room::new(AHEAD_BYTES);
+        let (sender, mut arrivals) = tokio::sync::mpsc::unbounded_channel();
+        let fetch = async |fetch: &'a Fetch<T>| {
+            let held = room.take(fetch.bytes()).await;
+            let read = async move |store: &Store| read(store, fetch).await;
+            (self.0.retrying_for(self.1, read).await, held)
+        };
         let reading = async move {
-            let read =
-                |fetch| (self.0).retrying_for(self.1, async move |store| read(store, fetch).await);
-            for batch in fetches.chunks(READ_AHEAD) {
-                for arrival in join_all(batch.iter().map(read)).await {
-                    (sender.send(arrival).await).map_err(|gone| gone.to_string())?;
-                }
+            let mut reads = stream::iter(fetches).map(&fetch).buffered(READ_AHEAD);
+            while let Some(arrival) = reads.next().await {
+                sender.send(arrival).map_err(|gone| gone.to_string())?;
             }
             Ok(())
         };
         let visiting = async {
             let mut stacks = Stacks::default();
-            while let Some(arrival) = arrivals.recv().await {
+            while let Some((arrival, _held)) = arrivals.recv().await {
                 let (pages, segment, note) = arrival?;
                 for (listed, content) in pages {
                     let (name, kept) = (listed.name, &mut stacks.kept(listed, &content)?);
@@ -137,10 +155,12 @@ async fn read<'a, T>(
     store: &Store,
     fetch: &'a Fetch<T>,
 ) -> Result<(Vec<(Listed, PageContent)>, Fetched, &'a T), Error> {
-    let strings = try_join_all(runs(&fetch.pages).iter().map(|it| read_run(store, it))).await?;
+    let runs = runs(&fetch.pages, |it| it.extent);
+    let strings = try_join_all(runs.iter().map(|it| read_run(store, it))).await?;
     let mut segment = None;
     if let Some(Extent { blob, part }) = fetch.segment {
-        segment = Some(MemoryShelf.put(store.get_parts(blob, part.as_slice()).await?.concat()));
+        let whole = store.get_parts(blob, part.as_slice()).await?.pop();
+        segment = Some(MemoryShelf.put(whole.unwrap_or_default().into()));
     }
     Ok((
         strings.into_iter().flatten().collect(),
@@ -154,10 +174,10 @@ fn sort(pages: &mut Run) {
 }
 
 /// Divides sorted pages into runs. A blob of stored format 25 can only be read whole.
-fn runs(pages: &Run) -> Vec<&Run> {
+pub(super) fn runs<T>(pages: &[T], extent: impl Fn(&T) -> Extent) -> Vec<&[T]> {
     let mut bytes = 0;
-    let goes_on = |last: &Listed, next: &Listed| {
-        let (last, next) = (last.extent, next.extent);
+    let goes_on = |last: &T, next: &T| {
+        let (last, next) = (extent(last), extent(next));
         bytes += last.part.map_or(0, |_| last.bytes());
         let goes_on = last.blob == next.blob && bytes < RUN_BYTES;
         bytes *= u64::from(goes_on);

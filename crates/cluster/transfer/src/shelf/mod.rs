@@ -28,7 +28,7 @@ use skewproof_checkpoint::{Extent, Store};
 use skewproof_control::{CellId, Subject, ViewId};
 use skewproof_join::{SegmentFile, Shelf};
 use skewproof_net::{Endpoint, Outcome, SourceReport, lock};
-use tokio::sync::{Notify, Semaphore, SemaphorePermit};
+use tokio::sync::{Notify, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout};
 
 use self::chunks::Chunks;
@@ -36,6 +36,7 @@ use self::segment::Places;
 pub(crate) use self::segment::Segment;
 pub(crate) use self::trial::Trial;
 use crate::Blobs;
+use crate::room::Room;
 
 /// How often absent bytes are asked for again.
 pub(crate) const ABSENT_PAUSE: Duration = Duration::from_millis(20);
@@ -45,14 +46,15 @@ pub(crate) const DISK_PAUSE: Duration = Duration::from_millis(1);
 const DISK_RETRY_PAUSE: Duration = Duration::from_secs(3);
 /// After a loss, the disk gets no only copy for this long. Otherwise the recovery might lose one too.
 const DISK_DOUBTED_FOR: Duration = Duration::from_secs(30);
-/// So many segments are copied from the store at a time. Each is in memory meanwhile.
-const COPIES_AT_ONCE: usize = 8;
+/// So many segments are copied from the store at a time, and so many bytes. Each is in memory meanwhile.
+const COPIES_AT_ONCE: u64 = 8;
+const COPIED_BYTES: u64 = 32 << 20;
 
-struct Turns(Semaphore);
+struct Turns(Room);
 
 impl Default for Turns {
     fn default() -> Self {
-        Self(Semaphore::new(COPIES_AT_ONCE))
+        Self(Room::new(COPIED_BYTES))
     }
 }
 
@@ -229,10 +231,11 @@ impl WorkerShelf {
         loop {
             let mut turn = None;
             if with_places(&segment, |places| places.memory.is_none())? {
+                let bytes = with_places(&segment, |it| it.address().map_or(0, |it| it.bytes()))?;
                 tokio::select! {
                     biased;
                     needed = until(&segment, |places| places.is_needed_whole) => needed?,
-                    own = self.wait_for_turn() => turn = own,
+                    own = self.wait_for_turn(bytes) => turn = own,
                 }
                 if let Err(why) = self.fetch(&segment, blobs).await? {
                     drop(turn);
@@ -276,8 +279,8 @@ impl WorkerShelf {
         }
     }
 
-    async fn wait_for_turn(&self) -> Option<SemaphorePermit<'_>> {
-        let turn = self.turns.0.acquire().await.ok();
+    async fn wait_for_turn(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
+        let turn = (self.turns.0.take(bytes.max(COPIED_BYTES / COPIES_AT_ONCE))).await;
         if self.is_full.load(Relaxed) {
             sleep(DISK_DOUBTED_FOR).await;
         }
