@@ -6,8 +6,6 @@
 
 **Cause.** Work is measured as CPU time, and a quota or a full core caps that below 1.5 times the peers'.
 
-**Fix.** A process is not judged while it fills a cell, or one of its workers holds two cells of a view.
+**Fix.** A process was not judged while it filled a cell, or one of its workers held two cells of a view. That [was too much](bug-slow-stand-in.md), and it is now judged by another rule.
 
-**Test.** `a_worker_with_a_new_or_a_second_cell_is_not_judged` in [`slow_workers.rs`](../crates/cluster/coordinator/src/detecting/slow_workers.rs). The reproduction, which is a race, held in its one run.
-
-**Cost.** A worker that is really sick is replaced only after its build, and not at all while it stands in for a lost one.
+**Test.** `a_worker_with_a_new_or_a_second_cell_is_burdened` in [`slow_workers.rs`](../crates/cluster/coordinator/src/detecting/slow_workers.rs). The reproduction, which is a race, held in its one run.

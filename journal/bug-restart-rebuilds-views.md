@@ -20,7 +20,4 @@ With frozen rows, grids were at first still reshaped, once a hand-over had used 
 
 ## What remains
 
-Rows that could freeze count as free memory. So workers that are full of them still take a stopping worker's cells, and must freeze in a wave. That is the collapse of the main job under a rolling restart.
-
-A worker that hands nothing over relies on the store, as after a crash. A tester (a model) damaged two objects of each stripe, which nobody had read yet, and the stop then lost a trimmed table that 7deaab8c's hand-over would have saved.
-Damage that is known keeps the worker until it has been saved again. The cure for the rest is to read the worker's checkpoint back before it exits. The fix stays, because the collapse needed no fault at all.
+Rows that could freeze still counted as free memory, and a worker that handed nothing over relied on a store that nobody had read. [Restarting full workers](restarting-full-workers.md) cured both.

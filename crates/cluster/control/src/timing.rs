@@ -178,6 +178,12 @@ pub const MAX_BUILD_RETRY_PAUSE: Duration = Duration::from_secs(2);
 pub const WAIT_FOR_LOST_WORKERS: Duration = Duration::from_secs(60);
 /// The cells of a worker that was told to stop wait this long for it, if the others have no room for them.
 pub const STOPPED_WORKER_AWAITED_FOR: Duration = Duration::from_secs(20);
+/// The same for one whose process has ended by itself. A supervisor starts it again sooner.
+pub const CRASHED_WORKER_AWAITED_FOR: Duration = Duration::from_secs(5);
+/// Before its last checkpoint, a worker that keeps its cells waits at most this long for reading back and for builds.
+pub const STOP_PREPARED_FOR: Duration = Duration::from_secs(35);
+/// That checkpoint's work is spread over no more than this.
+pub const LAST_CHECKPOINT_SPREAD: Duration = Duration::from_secs(2);
 /// Rows that a view lacks within this time of a change of routers may have been lost with one.
 pub const LOST_ROUTER_BLAMED_FOR: Duration = Duration::from_secs(30);
 /// A worker that took over a lost cell must be overloaded for this long before the grid is

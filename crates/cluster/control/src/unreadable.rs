@@ -1,8 +1,9 @@
 //! What becomes of a checkpoint that could not be read.
 //!
 //! A store can misread for a while, and no reader can tell that from damage. So a failed read only notes that a
-//! checkpoint was *misread*. Builds pass it over for an older one, or for the log. If those cannot serve either, the view is
-//! suspended, even if it is a table, and its next attempt begins with the newest again.
+//! checkpoint was *misread*. Builds pass it over for an older one, or for the log. If those cannot serve either, a recovery
+//! still tries the parts that it needs. Otherwise the view is suspended, even if it is a table, and its next
+//! attempt begins with the newest again.
 //!
 //! **Invariant:** a misread checkpoint stays, with the input since, until its view is dropped or let go, or has
 //! a verified successor that was saved after the failure. It never counts as a reason to delete anything else.

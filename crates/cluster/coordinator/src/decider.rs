@@ -208,7 +208,6 @@ impl Decider {
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
             let entered = self.entered.restrain(&self.state, &mut cut);
-            let interval = self.policy.checkpoint_interval;
             cut.hold.stride = Arc::new(self.striding.next(&self.state, &self.policy, now));
             if changes.is_empty() {
                 changes.extend(jumps::fall(
@@ -217,8 +216,12 @@ impl Decider {
                     self.clocks_behind_for,
                 ));
             }
-            if changes.is_empty() && self.schedule.is_due(now, interval) {
-                cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
+            if changes.is_empty() {
+                let is_awaited = self.views.drains.farewells.await_checkpoint();
+                let interval = self.policy.checkpoint_interval;
+                let spread = self.schedule.due(now, interval, is_awaited);
+                cut.checkpoint_attempt =
+                    spread.and_then(|spread| checkpoints::start(&self.state, &cut, spread));
             }
             self.last.cut = now;
             cut.owed_after = self.lag.lost_rows.owed_after.or(self.state.owed_after());
@@ -283,7 +286,7 @@ impl Decider {
         let (state, liveness, drains) = (&self.state, &self.liveness, &self.views.drains);
         let report = self.term().and(liveness.report(node))?;
         let is_stuck = liveness.now >= self.last.decision + timing::LEAVES_UNANSWERED_AFTER;
-        let is_needed = || departures::has_work_to_hand_over(state, liveness, drains, node);
+        let is_needed = || departures::has_work_to_hand_over(state, liveness, node);
         Some(Standing {
             state: overview::condition(state, liveness, drains, node, report).into(),
             may_stop: report.is_leaving && (is_stuck || state.halted.is_some() || !is_needed()),
@@ -349,6 +352,9 @@ impl Decider {
         if changes.is_empty() {
             changes.extend(crate::building::uncopied::change(state, liveness));
         }
+        if changes.is_empty() {
+            changes = self.views.drains.see_off(state, liveness);
+        }
         if assignment != state.layout.assignment {
             changes.push(Change::AssignRouters(assignment));
         }
@@ -358,6 +364,7 @@ impl Decider {
         }
         if !changes.is_empty() {
             self.views.drains.resume(&mut changes);
+            (self.views.drains.absences).note_crashes(state, liveness, &changes);
             changes.extend(room::make_for_evictions(state, liveness, &changes));
             return changes;
         }

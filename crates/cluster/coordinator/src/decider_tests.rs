@@ -71,6 +71,10 @@ fn times_outrun(has_large_statements: bool, most: usize) -> usize {
 
 /// Logs a checkpoint of `view` in the leader's name.
 fn save(state: &mut ControlState, view: ViewId) {
+    save_with_size(state, view, 0);
+}
+
+fn save_with_size(state: &mut ControlState, view: ViewId, bytes: u64) {
     let blob: skewproof_control::Blob =
         (STORED.decode(&STORED.encode(&(1, 2, 3, 4, 5)))).expect("it is five numbers");
     let grid = state.layout.views[&view].serving().expect("it is built");
@@ -79,7 +83,7 @@ fn save(state: &mut ControlState, view: ViewId) {
         plan: grid.plan.clone(),
         manifests: vec![skewproof_control::Extent::from(blob); grid.cells.len()],
         attachable: Default::default(),
-        bytes: 0,
+        bytes,
     };
     let cut = state.cuts.back().expect("there is a version");
     let checkpoint = Checkpoint {
@@ -341,4 +345,66 @@ fn second_copies_of_trimmed_input_are_not_given_up_for_a_link() {
 #[should_panic = "the cluster waits"]
 fn known_issue_a_worker_with_bad_links_stays_beside_large_second_copies_of_trimmed_input() {
     assert!(can_spare_a_worker(2, true), "the cluster waits");
+}
+
+/// Has the leader decide for a second, beside one router and one worker with this incarnation and a limit of 1 GiB.
+fn lead(decider: &mut Decider, state: &mut ControlState, incarnation: u64, do_builds_end: bool) {
+    for _ in 0..200 {
+        decider.liveness.now += STEP;
+        decider.adopt(Arc::new(state.clone()));
+        let worker = Node {
+            incarnation,
+            ..node(Role::Worker)
+        };
+        for node in [worker, node(Role::Router)] {
+            let mut report = report(state, ViewId::MAX);
+            report.member = state.layout.member(&node).map(|(id, _)| id);
+            report.memory_limit = Some(1 << 30);
+            report.sources.retain(|_| do_builds_end);
+            decider.liveness.hear(Heartbeat {
+                node,
+                beat: 0,
+                usage: Usage::default(),
+                report,
+            });
+        }
+        if let Some(entry) = decider.decide(decider.liveness.now.as_micros() as i64, true) {
+            append(state, entry);
+        }
+    }
+}
+
+#[test]
+fn large_recoveries_take_turns_on_a_worker_but_critical_and_small_ones_do_not_wait_for_them() {
+    let mut state = ControlState::default();
+    let views = [
+        ("a", "normal", 1 << 30),
+        ("b", "normal", 1 << 30),
+        ("c", "normal", 1 << 30),
+        ("small", "normal", 1 << 20),
+        ("vital", "critical", 1 << 30),
+    ];
+    let definitions = views.iter().flat_map(|(name, priority, _)| {
+        let query = format!("SELECT k FROM of_{name}");
+        [
+            format!("CREATE STREAM of_{name} (k INT)"),
+            format!("CREATE MATERIALIZED VIEW {name} WITH (priority = '{priority}') AS {query}"),
+        ]
+    });
+    for (id, sql) in (0..).zip(definitions) {
+        let command = skewproof_define::command(&state, &sql).expect(&sql);
+        append(&mut state, Entry::Command { id, command });
+    }
+    let mut decider = Decider::new(node(Role::Coordinator), Policy::default(), 1);
+    (0..2).for_each(|_| lead(&mut decider, &mut state, 1, true));
+    for (name, _, bytes) in views {
+        let view = state.catalog.view(name).expect("it is defined").id;
+        save_with_size(&mut state, view, bytes);
+    }
+    (0..2).for_each(|_| lead(&mut decider, &mut state, 2, false));
+    let building = state.layout.builds().map(|(it, _)| &it.view.name);
+    assert_eq!(Vec::from_iter(building), ["a", "b", "small", "vital"]);
+    lead(&mut decider, &mut state, 2, true);
+    let layout = &state.layout;
+    assert!((layout.views.values()).all(|it| it.serving().is_some_and(|it| layout.is_whole(it))));
 }

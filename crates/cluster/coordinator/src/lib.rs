@@ -42,6 +42,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::decider::Decider;
 use crate::nodes::routers::Reading;
 use crate::storage::janitor::{Findings, Janitor};
+use crate::storage::read_back;
 use crate::storage::reservations::Reservations;
 use crate::storage::snapshots::Snapshots;
 use crate::storage::writers::{Strangers, Writers};
@@ -121,8 +122,9 @@ pub async fn run(
     let contradicted = until_contradicted(control.clone(), policy.input_partitions);
     let lifting = storage::lifting::lift(control.clone(), store.clone(), policy.lift_halt);
     let writers = Writers::default();
+    let blobs = Blobs::new(store, endpoint.clone());
     let janitor = Janitor::new(
-        Blobs::new(store, endpoint.clone()),
+        blobs.clone(),
         policy.durable_checkpoints,
         Strangers::new(writers.clone(), policy.checkpoint_interval),
         Reservations::new(
@@ -140,6 +142,7 @@ pub async fn run(
         clock: Clock::default(),
         started: Instant::now(),
         janitor: Some(janitor),
+        blobs,
         writers,
         last_pass: None,
         next_link_tests: Duration::ZERO,
@@ -190,7 +193,8 @@ struct Coordinator {
     decider: Decider,
     clock: Clock,
     started: Instant,
-    jobs: Jobs<Job, Option<(Janitor, Findings)>>,
+    jobs: Jobs<Job, Option<Ended>>,
+    blobs: Blobs,
     /// The janitor, or `None` while it is making a pass.
     janitor: Option<Janitor>,
     writers: Writers,
@@ -215,6 +219,13 @@ enum Job {
     Snapshot,
     TrimInput,
     TendStore,
+    ReadBack,
+}
+
+/// What a job has to tell.
+enum Ended {
+    Pass(Box<(Janitor, Findings)>),
+    ReadBack(read_back::Outcome),
 }
 
 impl Coordinator {
@@ -234,12 +245,14 @@ impl Coordinator {
             tokio::select! {
                 biased;
                 changed = changes.changed() => state = Some(changed),
-                ended = &mut self.jobs => {
-                    if let Some((janitor, findings)) = ended {
-                        self.janitor = Some(janitor);
-                        self.note_findings(findings);
+                ended = &mut self.jobs => match ended {
+                    Some(Ended::Pass(pass)) => self.end_pass(*pass),
+                    Some(Ended::ReadBack(outcome)) => {
+                        self.jobs.stop(&Job::ReadBack);
+                        self.decider.views.drains.farewells.note_read_back(outcome);
                     }
-                }
+                    None => {}
+                },
                 () = &mut wake => {}
                 received = self.endpoint.receive(&mut inbox) => incoming = Some(received),
             }
@@ -254,6 +267,7 @@ impl Coordinator {
             if incoming.is_none_or(|incoming| self.handle(incoming)) {
                 self.decide();
                 self.tend_store();
+                self.read_back();
                 self.request_link_tests();
                 self.tell_routers_what_to_read();
                 wake.as_mut().reset(now + self.decider.time_limit());
@@ -498,11 +512,28 @@ impl Coordinator {
         if let Some(janitor) = self.janitor.take_if(|_| is_due && may_act) {
             self.last_pass = Some((now, newest));
             let pass = janitor.pass(self.log.clone(), state.clone(), archived.clone());
-            self.jobs.start(Job::TendStore, async { Some(pass.await) });
+            self.jobs.start(Job::TendStore, async {
+                Some(Ended::Pass(Box::new(pass.await)))
+            });
         }
     }
 
-    fn note_findings(&mut self, findings: Findings) {
+    /// Reads back the checkpoints on which a stopping worker's cells will depend.
+    fn read_back(&mut self) {
+        let Decider { views, state, .. } = &self.decider;
+        if self.decider.term().is_some()
+            && !self.jobs.has(&Job::ReadBack)
+            && let Some(request) = views.drains.farewells.request(state)
+        {
+            let reading = request.run(self.blobs.store());
+            (self.jobs).start(Job::ReadBack, async {
+                Some(Ended::ReadBack(reading.await))
+            });
+        }
+    }
+
+    fn end_pass(&mut self, (janitor, findings): (Janitor, Findings)) {
+        self.janitor = Some(janitor);
         let (began, _) = self.last_pass.unwrap_or_default();
         let liveness = &mut self.decider.liveness;
         (liveness.store_access).note_pass(began, liveness.now, findings.trouble.is_none());

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use skewproof_control::{
     Build, Change, CheckpointChange, ControlState, Deployment, Doubt, Extent, Grid, HistorySource,
-    Lag, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, TimeChange, ViewId,
-    WorkerId,
+    Lag, LagChange, Lifecycle, Node, Placement, Purpose, ReplayStart, Subject, TimeChange, Version,
+    ViewId, WorkerId,
 };
 use skewproof_hypercube::{CellIndex, Proposal};
 use skewproof_join::cells_to_rebuild;
@@ -149,6 +149,13 @@ fn is_needless(
     build.grid.cells.iter().any(|cell| build.is_new(cell))
         && !suspects.hold_part_of(grid)
         && places.all(|(old, new)| old.id == new.id || is_heard(old))
+}
+
+/// Whether a new cell of `build` is on a worker that is being replaced. It would have to be built again.
+pub fn fills_a_sick_worker(state: &ControlState, liveness: &Liveness, build: &Build) -> bool {
+    let new = build.grid.cells.iter().filter(|it| build.is_new(it));
+    let mut members = new.filter_map(|it| state.layout.workers.get(&it.worker));
+    members.any(|it| liveness.slow_workers.is_sick(&it.node))
 }
 
 /// A node that holds up `build` because it lacks the store, and that a new build would do without.
@@ -323,6 +330,7 @@ pub fn backfill(
         plan: &plan,
         workers: &workers,
         may_attach: false,
+        last_resort: None,
     };
     let sources = history(state, loads, view, new)?;
     Some(Change::StartBuild {
@@ -336,14 +344,16 @@ pub fn backfill(
     })
 }
 
-/// New cells for those of `grid` whose workers are gone or suspected. No other cell is touched.
+/// New cells for those of `grid` whose workers are gone or suspected. No other cell is touched. Earlier tries
+/// have found the `unreadable` checkpoints of no use.
 pub fn recover(
     state: &ControlState,
     loads: &mut CellCounts,
     suspects: &Suspects,
-    view: ViewId,
-    grid: &Grid,
+    (view, grid): (ViewId, &Grid),
+    unreadable: &BTreeSet<Version>,
 ) -> Option<Change> {
+    let mut kept = (state.checkpoints.of(Subject::View(view))).map(|it| it.version);
     let survivor = |(index, cell): (CellIndex, &Placement)| {
         let is_member = state.layout.workers.contains_key(&cell.worker);
         (is_member && !suspects.hold_all_copies(grid, index)).then_some(cell.worker)
@@ -354,6 +364,7 @@ pub fn recover(
         plan: &grid.plan,
         workers: &workers,
         may_attach: true,
+        last_resort: kept.rfind(|it| !unreadable.contains(it)),
     };
     let sources = history(state, loads, view, new)?;
     let lost = workers.iter().flatten().count();
@@ -529,6 +540,7 @@ fn by_attaching(
         plan: &grid.plan,
         workers,
         may_attach: true,
+        last_resort: None,
     };
     let sources = can_attach.then(|| history(state, loads, view, new))??;
     (count_attached(&sources) == workers.iter().flatten().count()).then_some(sources)
@@ -601,7 +613,12 @@ fn from_checkpoint_and_log(
     let (cut, definition) = (state.cuts.back()?, &state.layout.views.get(&view)?.view);
     let is_unreadable =
         state.checkpoints.doubts.get(&Subject::View(view)) == Some(&Doubt::Unreadable);
+    let last_resort = || {
+        let mut kept = state.checkpoints.of(Subject::View(view));
+        kept.find(|it| Some(it.version) == new.last_resort && !state.can_replay(definition))
+    };
     let checkpoint = (state.checkpoints.to_restore(view).next_back())
+        .or_else(last_resort)
         .filter(|_| !state.must_replay(view))
         .filter(|_| !(is_unreadable && state.can_replay(definition)));
     let skips_trimmed = state.skips_trimmed(state.layout.views.get(&view)?);

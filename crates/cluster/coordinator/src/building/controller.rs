@@ -14,7 +14,8 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use skewproof_control::{
-    Build, Change, ControlState, Deployment, Grid, HistorySource, Layout, Lifecycle, ViewId, timing,
+    Build, Change, CheckpointChange, ControlState, Deployment, Grid, HistorySource, Layout,
+    Lifecycle, Purpose, Version, ViewId, timing,
 };
 use skewproof_hypercube::{CellLoad, JoinGraph, Plan, Planner, Proposal, Situation, Traffic};
 use skewproof_join::{can_shed, join_graph};
@@ -24,6 +25,7 @@ use skewproof_query::{Value, View};
 use crate::Policy;
 use crate::building::builds;
 use crate::building::builds::Scope;
+use crate::building::gate::Gate;
 use crate::building::gauges::Gauges;
 use crate::building::placement::CellCounts;
 use crate::building::reshape_delay::{ReshapeDelay, Workers};
@@ -54,6 +56,7 @@ pub struct Review<'a> {
     pub workers: usize,
     /// Each controller adds the cells that it places, so that the next one sees them.
     pub loads: CellCounts,
+    pub gate: Gate<'a>,
     /// Set by a controller that can go on only once the newest version is full.
     pub awaits_full: bool,
 }
@@ -69,6 +72,8 @@ pub struct ViewController {
     /// A plan whose in-place repartition would have delayed a version for too long. The next build
     /// uses it again, and replaces more cells.
     deferred: Option<(Proposal, Scope)>,
+    /// The checkpoints in which builds have met damage, since one last finished.
+    unreadable: BTreeSet<Version>,
     /// When the view last had no build.
     idle_at: Duration,
     /// How many workers there were when this controller last started a build.
@@ -93,6 +98,7 @@ impl ViewController {
             next_build: Duration::ZERO,
             retry_pause: Duration::ZERO,
             deferred: None,
+            unreadable: BTreeSet::new(),
             idle_at: Duration::ZERO,
             placed_among: 0,
             gauges: Gauges::default(),
@@ -112,9 +118,16 @@ impl ViewController {
     pub fn next(&mut self, review: &mut Review<'_>, deployment: &Deployment) -> Vec<Change> {
         let changes = self.step(review, deployment);
         for change in &changes {
-            if let Change::StartBuild { workers, twins, .. } = change {
+            if let Change::StartBuild {
+                workers,
+                twins,
+                purpose,
+                ..
+            } = change
+            {
                 self.placed_among = review.workers;
                 let new = workers.iter().chain(twins.values()).flatten().copied();
+                (review.gate).charge(deployment, *purpose == Purpose::Recovery, new.clone());
                 review.loads.space.reserve(self.view, workers.len(), new);
             }
         }
@@ -137,10 +150,14 @@ impl ViewController {
         let (layout, liveness) = (&review.state.layout, review.liveness);
         let without_store = (liveness.store_access).shut_out_workers(layout, liveness.now);
         (review.loads).prepare_for(replicas, self.laggards.recent(layout), without_store);
-        let may_build = review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
+        let may_build = (review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
+            || review.absences.are_just_back(liveness.now))
             && review.loads.workers() > 0
-            && !review.absences.are_awaited(liveness.now)
-            && review.liveness.now >= self.next_build;
+            && !review.absences.are_awaited()
+            && review.liveness.now >= self.next_build
+            && review
+                .gate
+                .admits(deployment, needs_repair(review, deployment));
         match (&deployment.lifecycle, deployment.serving()) {
             (Lifecycle::Created, _) if may_build => Vec::from_iter(self.start_first_build(review)),
             (Lifecycle::Live, Some(grid)) if may_build => {
@@ -246,7 +263,13 @@ impl ViewController {
         self.idle_at = review.liveness.now;
         if !review.state.layout.is_whole(grid) || review.suspects.hold_part_of(grid) {
             let (loads, suspects) = (&mut review.loads, &review.suspects);
-            builds::recover(review.state, loads, suspects, self.view, grid)
+            builds::recover(
+                review.state,
+                loads,
+                suspects,
+                (self.view, grid),
+                &self.unreadable,
+            )
         } else if !review.suspects.is_empty() || grid.from > review.state.head() {
             None
         } else if grid.is_interrupted() {
@@ -350,7 +373,13 @@ impl ViewController {
         if !(is_recent && is_short) {
             return None;
         }
-        let start = builds::recover(review.state, loads, suspects, self.view, serving)?;
+        let start = builds::recover(
+            review.state,
+            loads,
+            suspects,
+            (self.view, serving),
+            &self.unreadable,
+        )?;
         Some(vec![self.abort("more workers are silent"), start])
     }
 
@@ -416,6 +445,14 @@ impl ViewController {
         {
             ending.push(self.abort(&format!("{} cannot read the checkpoint store", reader.name)));
         }
+        if ending.is_empty() && builds::fills_a_sick_worker(state, liveness, build) {
+            ending.push(self.abort("a worker that it fills is far slower than the others"));
+        }
+        if let Some(Change::Checkpoints(CheckpointChange::Unreadable(_, version, _))) =
+            ending.first()
+        {
+            self.unreadable.insert(*version);
+        }
         match ending.last()? {
             // Its readers would otherwise have all the old cells' rows retracted, and the new ones' added.
             Change::FinishBuild { .. }
@@ -427,6 +464,7 @@ impl ViewController {
             }
             Change::FinishBuild { .. } => {
                 self.retry_pause = Duration::ZERO;
+                self.unreadable.clear();
                 if deployment.serving().is_some() {
                     self.overflows.note_hand_over(liveness.now);
                 }
@@ -494,7 +532,7 @@ impl ViewController {
         let counts = Workers {
             present,
             leaving: members.filter(|it| liveness.is_leaving(&it.node)).count(),
-            expected: review.absences.len(),
+            expected: review.absences.planned(),
         };
         let workers = (self.reshape_delay).workers(state, grid, &cells, counts, stability, now);
         let situation = Situation {
@@ -516,4 +554,11 @@ impl ViewController {
             false => Some((proposal, Scope::Disturbed)),
         }
     }
+}
+
+/// Whether the view's next build would be a recovery or a resync.
+fn needs_repair(review: &Review<'_>, view: &Deployment) -> bool {
+    view.serving().is_some_and(|grid| {
+        !review.state.layout.is_readable(grid) || review.suspects.hold_part_of(grid)
+    })
 }

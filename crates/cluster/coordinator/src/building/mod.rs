@@ -3,6 +3,7 @@
 pub(crate) mod builds;
 pub(crate) mod controller;
 pub(crate) mod endings;
+pub(crate) mod gate;
 pub(crate) mod gauges;
 pub(crate) mod placement;
 pub(crate) mod reshape_delay;

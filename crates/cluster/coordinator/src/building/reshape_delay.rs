@@ -9,8 +9,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use skewproof_control::{ControlState, Deployment, Grid, timing};
+use skewproof_control::{ControlState, Grid, timing};
 use skewproof_hypercube::CellLoad;
+
+use crate::nodes::room;
 
 /// A grid is left as it is indefinitely if at most one cell in this many shares a worker.
 const CELLS_FOR_EACH_SHARED: usize = 10;
@@ -58,12 +60,10 @@ impl ReshapeDelay {
         let is_bearable = missing * CELLS_FOR_EACH_SHARED <= grid.cells.len()
             && (self.overloaded_since).is_none_or(|since| now < since + timing::OVERLOADED_FOR);
         let is_draining = state.layout.workers.len() > present + leaving;
-        let may_need_room = |it: &Deployment| {
-            it.suspension().is_some() && !it.has_let_go && it.options.memory_limit.is_none()
-        };
         // If half the cells or more have been lost, no survivor is likely to have room to spare.
         let is_pressed = (1..present).contains(&missing)
-            && (!state.backpressure.is_empty() || state.layout.views.values().any(may_need_room));
+            && (!state.backpressure.is_empty()
+                || state.layout.views.values().any(room::may_be_waiting));
         let waits = !is_pressed && (is_bearable || stability < timing::WAIT_FOR_LOST_WORKERS);
         match !is_draining && (waits || missing <= expected) {
             true => present + missing,

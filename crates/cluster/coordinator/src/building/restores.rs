@@ -7,12 +7,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use skewproof_control::{Checkpoint, Extent, HistorySource, ViewCheckpoint, WorkerId};
+use skewproof_control::{Checkpoint, Extent, HistorySource, Version, ViewCheckpoint, WorkerId};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{Program, cells_to_rebuild, join_graph};
 use skewproof_query::View;
 
 use crate::building::placement::CellCounts;
+use crate::storage::read_back::Part;
 
 /// The cells that a build fills.
 #[derive(Clone, Copy)]
@@ -22,6 +23,8 @@ pub struct NewCells<'a> {
     pub workers: &'a [Option<WorkerId>],
     /// They must then have no new second copies.
     pub may_attach: bool,
+    /// A misread checkpoint to try if there is no other. The damage may lie only in parts that they do not need.
+    pub last_resort: Option<Version>,
 }
 
 /// Those of the `wanted` cells of `plan` that can be attached.
@@ -51,6 +54,7 @@ pub fn from_checkpoint(
         plan,
         workers,
         may_attach,
+        ..
     }: NewCells<'_>,
 ) -> impl Iterator<Item = HistorySource> {
     let wanted: Vec<CellIndex> = (0..workers.len())
@@ -86,6 +90,22 @@ pub fn from_checkpoint(
         saved_by: saved.saved_by.clone(),
     });
     read.chain(attached.into_iter().filter_map(attach))
+}
+
+/// What a recovery of the `wanted` cells of `plan` would read.
+pub fn to_recover(
+    checkpoint: &Checkpoint,
+    view: &View,
+    plan: &Plan,
+    wanted: Vec<CellIndex>,
+) -> Vec<Part> {
+    let saved = &checkpoint.views[&view.id];
+    let attached = attachable(saved, view, plan, &wanted);
+    let others = needed_manifests(checkpoint, view, plan, (&wanted, &attached))
+        .filter(|(cell, _)| !attached.contains(cell))
+        .map(|(_, (manifest, aliases))| (manifest, Some(aliases)));
+    let own = attached.iter().map(|cell| (saved.manifests[*cell], None));
+    own.chain(others).collect()
 }
 
 /// The saved cells that may own rows for the `wanted` cells of `plan`, of which some may be `attached`. Each

@@ -11,6 +11,7 @@ use skewproof_net::PlanStatus;
 
 use crate::Policy;
 use crate::building::controller::{Review, Stability, ViewController};
+use crate::building::gate::Gate;
 use crate::building::placement::CellCounts;
 use crate::building::space::Space;
 use crate::detecting::liveness::Liveness;
@@ -90,6 +91,7 @@ impl Views {
         let mut review = Review {
             workers: loads.workers(),
             loads,
+            gate: Gate::new(state, liveness),
             suspects,
             state,
             liveness,

@@ -340,14 +340,18 @@ impl Liveness {
     }
 
     pub fn is_dead(&self, node: &Node) -> bool {
+        self.silence(node) > self.dead_after() || self.has_ended(node)
+    }
+
+    /// Whether the process of `node` is gone from a machine that is still there.
+    pub fn has_ended(&self, node: &Node) -> bool {
         let silence = self.silence(node);
         let replaced = || {
             let address = node.process().0;
             let mut others = self.heard.keys().filter(|it| *it.address == *address);
             others.any(|other| self.silence(other) < silence)
         };
-        silence > self.dead_after()
-            || (silence > timing::REPLACED_AFTER && (self.has_left(node) || replaced()))
+        silence > timing::REPLACED_AFTER && (self.has_left(node) || replaced())
     }
 
     /// Whether `node` can keep its duties.

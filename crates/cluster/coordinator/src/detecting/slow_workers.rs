@@ -4,6 +4,9 @@
 //! and they have time to spare. A worker with a hot key uses more CPU time than its peers, and under overload
 //! or on a starved host the peers are busy or late too. Moving cells would help in none of those cases.
 //!
+//! A process that fills a cell or holds two has more work, which a quota or a full core can hide. So it is sick
+//! instead if it gets far less CPU time than a peer has lately shown that it can get.
+//!
 //! A sick process is made [suspect](crate::detecting::suspects), so its cells are rebuilt elsewhere while it goes on
 //! serving. It is then evicted, and put on [probation](crate::detecting::probation).
 
@@ -22,6 +25,10 @@ use crate::nodes::room::Room;
 const TIMES_LATER: f64 = 3.0;
 /// It uses at most this many times the usual CPU time.
 const TIMES_THE_WORK: f64 = 1.5;
+/// One with a new or a second cell uses at most this part of what a peer has used, or of a core.
+const PART_OF_PROVEN_CPU: f64 = 0.6;
+/// A peer's use is half forgotten after this long.
+const PROOF_HALF_LIFE: Duration = Duration::from_secs(1800);
 /// The usual one is busy for at most this part of the time, so it could take a second cell.
 const SPARE_FRACTION: f64 = 0.5;
 /// One process may be on probation, or one in this many.
@@ -43,6 +50,8 @@ pub struct SlowWorkers {
     since: Duration,
     samples: u32,
     watched: BTreeMap<WorkerId, Watched>,
+    /// The most CPU time that a worker of each process has lately used in a second, by incarnation.
+    proven_cpu: BTreeMap<u64, f64>,
     /// Whether the cluster can do without those that are on probation.
     can_spare: bool,
 }
@@ -51,15 +60,15 @@ pub struct SlowWorkers {
 struct Doubt<T> {
     process: T,
     lasted: Duration,
-    /// Its CPU time in those periods, and the usual one's. Period by period it may use more, as when it works
+    /// Its CPU time in those periods, and the most that a sick one would have used. Period by period it may use more, as when it works
     /// off a backlog while input is held.
     cpu: f64,
-    usual_cpu: f64,
+    most_cpu: f64,
 }
 
 impl<T> Doubt<T> {
     fn is_sickness(&self, patience: Duration) -> bool {
-        self.lasted >= patience && self.cpu < TIMES_THE_WORK * self.usual_cpu
+        self.lasted >= patience && self.cpu < self.most_cpu
     }
 }
 
@@ -92,7 +101,7 @@ impl SlowWorkers {
         let (now, members) = (liveness.now, &state.layout.workers);
         self.probations.review(now);
         let processes = members.values().filter(|it| it.node.thread() == 0);
-        let is_short = |it: &Deployment| it.suspension().is_some();
+        let is_short = crate::nodes::room::may_be_waiting;
         self.can_spare = processes.count() >= MIN_PEERS
             && state.backpressure.is_empty()
             && !state.layout.views.values().any(is_short);
@@ -101,7 +110,9 @@ impl SlowWorkers {
             if is_gone {
                 self.probations.begin(&node, timing::FIRST_WORKER_PROBATION);
             }
-            if is_gone || !self.can_spare || now > since + timing::SICK_WORKER_REPLACED_WITHIN {
+            // Its replacement may itself have input refused for a while, and would then never get done.
+            let is_needed = !self.can_spare && state.backpressure.is_empty();
+            if is_gone || is_needed || now > since + timing::SICK_WORKER_REPLACED_WITHIN {
                 self.sick = None;
             }
         }
@@ -112,16 +123,19 @@ impl SlowWorkers {
         let paces = self.paces(state, liveness);
         let most_left = (paces.len() / PROCESSES_FOR_EACH_LEFT).max(1);
         let least_late = timing::SICK_WORKER_LATE_BY.max(liveness.excusable_delay());
+        self.note_proven_cpu(&paces, now - self.since);
         let found = straggler(paces, now - self.since, timing::with_grace(least_late));
-        let found = found.filter(|it| !is_burdened(state, &it.process));
         let earlier = self.doubted.take();
         self.doubted = found.map(|mut doubt| {
+            if is_burdened(state, &doubt.process) {
+                doubt.most_cpu = PART_OF_PROVEN_CPU * self.proven_beside(&doubt.process);
+            }
             if let Some(earlier) =
                 earlier.filter(|it| it.process.process() == doubt.process.process())
             {
                 doubt.lasted += earlier.lasted;
                 doubt.cpu += earlier.cpu;
-                doubt.usual_cpu += earlier.usual_cpu;
+                doubt.most_cpu += earlier.most_cpu;
             }
             doubt
         });
@@ -140,6 +154,21 @@ impl SlowWorkers {
             tracing::info!("replacing {name}: it is far later than others, with no more work");
             self.sick = Some((node.clone(), now));
         }
+    }
+
+    fn note_proven_cpu(&mut self, paces: &[(Node, Pace)], period: Duration) {
+        let kept = 0.5_f64.powf(period.div_duration_f64(PROOF_HALF_LIFE));
+        let proven = |(node, pace): &(Node, Pace)| {
+            let before = self.proven_cpu.get(&node.process().1).unwrap_or(&0.0);
+            (node.process().1, pace.cpu.max(before * kept).min(1.0))
+        };
+        self.proven_cpu = paces.iter().map(proven).collect();
+    }
+
+    /// The most CPU time that any process but that of `node` has shown that it can get.
+    fn proven_beside(&self, node: &Node) -> f64 {
+        let others = (self.proven_cpu.iter()).filter(|it| *it.0 != node.process().1);
+        others.map(|it| *it.1).fold(0.0, f64::max)
     }
 
     fn sample(&mut self, state: &ControlState, liveness: &Liveness) {
@@ -226,12 +255,11 @@ fn straggler<T>(
         process,
         lasted,
         cpu: own.cpu,
-        usual_cpu: usual(|it| it.cpu),
+        most_cpu: TIMES_THE_WORK * usual(|it| it.cpu),
     })
 }
 
-/// Whether the process of `node` is filling a cell, or holds two of one view. A core that is fully used
-/// cannot show that as more work.
+/// Whether the process of `node` is filling a cell, or holds two of one view.
 fn is_burdened(state: &ControlState, node: &Node) -> bool {
     let layout = &state.layout;
     let is_own = |cell: &&Placement| {
@@ -290,7 +318,7 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_with_a_new_or_a_second_cell_is_not_judged() {
+    fn a_worker_with_a_new_or_a_second_cell_is_burdened() {
         use skewproof_control::{DerivedRows, Entry, Lifecycle, Role, STORED};
         let mut state = ControlState::default();
         let definitions = [

@@ -1,15 +1,13 @@
 //! Relieves the nodes that have been told to stop.
 //!
-//! A worker is drained, and is evicted once it is empty, so that no version waits for it afterwards. A
-//! router's partitions go to their standbys (`routers.rs`). A leader falls quiet, and its heir claims the
-//! lead (`decider.rs`). A node whose work has nowhere to go is not kept waiting, unless it has the last good copy.
+//! A worker is drained, and is evicted once it is empty, so that no version waits for it afterwards. If the
+//! others are full, its cells are saved instead (`farewells.rs`). A router's partitions go to their standbys
+//! (`routers.rs`). A leader falls quiet, and its heir claims the lead (`decider.rs`). The last node of a role
+//! is not kept waiting.
 
-use skewproof_control::{
-    Change, ControlState, Deployment, Layout, Node, Role, Subject, Version, WorkerId,
-};
+use skewproof_control::{Change, ControlState, Deployment, Layout, Node, Role, Version, WorkerId};
 
 use crate::detecting::liveness::Liveness;
-use crate::nodes::drains::Drains;
 
 /// A coordinator that has read this many versions fewer than another could not take over at once.
 const HEIR_LEVEL_WITHIN: Version = 32;
@@ -40,27 +38,6 @@ fn has_cells(layout: &Layout, worker: WorkerId) -> bool {
     grids.any(|grid| grid.copies().any(|(_, copy)| copy.worker == worker))
 }
 
-/// Whether `worker` has a cell that neither the log nor its view's newest checkpoint could give back. That view is about
-/// to be saved again, which is worth waiting for even if the cell fits nowhere else.
-fn has_last_good_copy(state: &ControlState, worker: &Node) -> bool {
-    let is_own = |id| {
-        state
-            .layout
-            .workers
-            .get(&id)
-            .is_some_and(|it| it.node == *worker)
-    };
-    state.layout.views.values().any(|view| {
-        let subject = Subject::View(view.view.id);
-        (state.checkpoints.newest_version(subject))
-            .is_some_and(|it| state.checkpoints.is_misread(subject, it))
-            && view
-                .serving()
-                .is_some_and(|grid| grid.cells.iter().any(|it| is_own(it.worker)))
-            && !state.can_replay(&view.view)
-    })
-}
-
 /// Whether a coordinator that is staying could take the lead now.
 pub fn has_heir(state: &ControlState, liveness: &Liveness) -> bool {
     liveness.staying(Role::Coordinator).any(|node| {
@@ -70,19 +47,12 @@ pub fn has_heir(state: &ControlState, liveness: &Liveness) -> bool {
 }
 
 /// Whether the process of `node`, which is leaving, has work that others can and will take over.
-pub fn has_work_to_hand_over(
-    state: &ControlState,
-    liveness: &Liveness,
-    drains: &Drains,
-    node: &Node,
-) -> bool {
+pub fn has_work_to_hand_over(state: &ControlState, liveness: &Liveness, node: &Node) -> bool {
     let layout = &state.layout;
     match node.role {
         Role::Worker => {
-            let members = layout.workers.values().map(|it| &it.node);
-            let mut own = members.filter(|it| it.process() == node.process());
             has_staying_worker(layout, liveness)
-                && own.any(|it| !drains.needs(it) || has_last_good_copy(state, it))
+                && (layout.workers.values()).any(|it| it.node.process() == node.process())
         }
         Role::Router => {
             let owes_rows = (liveness.report(node)).is_some_and(|it| !it.deferred.is_empty());

@@ -12,6 +12,7 @@ use skewproof_query::Replicas;
 
 use crate::detecting::liveness::Liveness;
 use crate::nodes::absences::Absences;
+use crate::nodes::farewells::Farewells;
 use crate::nodes::room::{Room, USABLE};
 
 /// The memory that one view needs, and the workers that hold it.
@@ -30,6 +31,7 @@ pub struct Drains {
     /// The draining workers that the views cannot do without.
     waiting: BTreeSet<Node>,
     pub absences: Absences,
+    pub farewells: Farewells,
 }
 
 impl Drains {
@@ -54,7 +56,20 @@ impl Drains {
 
     /// Whether `node` is draining, and the views cannot do without it.
     pub fn needs(&self, node: &Node) -> bool {
+        self.lacks_room_for(node) && !self.farewells.is_stranded(node)
+    }
+
+    fn lacks_room_for(&self, node: &Node) -> bool {
         self.waiting.contains(node) || self.absences.keeps_cells(node)
+    }
+
+    /// What must be logged for the members that stop with their cells.
+    pub fn see_off(&mut self, state: &ControlState, liveness: &Liveness) -> Vec<Change> {
+        let members = state.layout.workers.iter().filter(|(_, it)| it.draining);
+        let keeping = (members.map(|(id, it)| (*id, &it.node)))
+            .filter(|(_, node)| liveness.is_leaving(node) && self.lacks_room_for(node));
+        let keeping = Vec::from_iter(keeping);
+        (self.farewells).review(state, liveness.now, keeping.into_iter())
     }
 
     /// The members of which that is so.
@@ -66,7 +81,7 @@ impl Drains {
     /// Whether any member is draining, or was at the last review.
     pub fn are_under_way(&self, layout: &Layout) -> bool {
         !self.waiting.is_empty()
-            || self.absences.len() > 0
+            || !self.absences.is_empty()
             || layout.workers.values().any(|it| it.draining)
     }
 

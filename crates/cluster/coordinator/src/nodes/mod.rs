@@ -4,6 +4,7 @@ pub(crate) mod absences;
 pub(crate) mod activation;
 pub(crate) mod departures;
 pub(crate) mod drains;
+pub(crate) mod farewells;
 pub(crate) mod histories;
 pub(crate) mod membership;
 pub(crate) mod room;

@@ -3,19 +3,21 @@
 //! A recovery puts each lost cell on one worker, whole. That fits if the cell is small, or if the
 //! worker has much room. Otherwise the view may still fit if it is spread evenly over the workers
 //! that stay. It is then detached together with the eviction, and so built again under a new plan.
-//! Memory that a cell would give up by freezing rows counts as free.
+//! Memory that a cell would give up by freezing rows counts as free, unless the worker is expected back.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skewproof_control::{Change, ControlState, LagChange, Node, ViewId};
+use skewproof_control::{Change, ControlState, Deployment, LagChange, Node, ViewId};
 use skewproof_join::join_graph;
-use skewproof_net::NodeReport;
+use skewproof_net::{NodeReport, ViewWork};
 use skewproof_query::Replicas;
 
 use crate::detecting::liveness::Liveness;
 
 /// The part of a worker's memory limit that may be planned for.
 pub const USABLE: f64 = 0.95;
+/// A worker that has frozen rows fills this part of its limit again, however little it holds just now.
+const REFILLED: f64 = 0.75;
 /// A view is not worth a whole build if its lost cells take less than this part of a limit.
 const WORTH_SPREADING: f64 = 0.02;
 const SPREADING: &str = "it is being spread over fewer workers, since one has broken links";
@@ -50,10 +52,10 @@ impl<'a> Room<'a> {
             .is_some_and(|it| it.is_empty())
     }
 
-    /// Whether these workers can take the cells of all the others, as they are. Cells are placed evenly, so
-    /// one gets its share of them, and at worst one of the largest more.
+    /// Whether these workers can take the cells of all the others, as they are, without a wave of freezing. Cells are
+    /// placed evenly, so one gets its share of them, and at worst one of the largest more.
     pub fn takes_over(&self, staying: &BTreeSet<&Node>) -> bool {
-        let views = self.sizes();
+        let views = self.sizes_by(refilled_bytes);
         let all = views.values().flatten();
         let gone = all.filter(|(node, _)| !staying.contains(**node));
         let (lost, largest) = gone.fold((0.0, 0.0_f64), |(sum, most), (_, it)| {
@@ -112,10 +114,17 @@ impl<'a> Room<'a> {
     }
 
     pub fn sizes(&self) -> BTreeMap<ViewId, Sizes<'a>> {
+        self.sizes_by(|_, work| work.needed_bytes() as f64)
+    }
+
+    fn sizes_by(
+        &self,
+        size: impl Fn(&NodeReport, &ViewWork) -> f64,
+    ) -> BTreeMap<ViewId, Sizes<'a>> {
         let mut views = BTreeMap::<_, Sizes>::new();
         for (&node, report) in &self.reports {
             for work in report.views.iter().filter(|work| work.limited_bytes > 0) {
-                (views.entry(work.view).or_default()).insert(node, work.needed_bytes() as f64);
+                (views.entry(work.view).or_default()).insert(node, size(report, work));
             }
         }
         views
@@ -142,6 +151,22 @@ impl<'a> Room<'a> {
         grid.plan.hot_values() == 0
             && axes.all(|(variable, _)| aliases.iter().all(|it| it.contains(&variable)))
     }
+}
+
+/// What a view takes of a worker once that has grown back after freezing.
+fn refilled_bytes(report: &NodeReport, work: &ViewWork) -> f64 {
+    let limit = report.memory_limit.filter(|_| work.frozen_bytes > 0);
+    let regained = limit.map_or(0.0, |limit| {
+        let held: f64 = report.views.iter().map(|it| it.limited_bytes as f64).sum();
+        let freezing = report.views.iter().filter(|it| it.frozen_bytes > 0).count();
+        (limit as f64 * REFILLED - held).max(0.0) / freezing as f64
+    });
+    work.limited_bytes as f64 + regained
+}
+
+/// Whether `view` is suspended, and more room might bring it back.
+pub fn may_be_waiting(view: &Deployment) -> bool {
+    view.suspension().is_some() && !view.has_let_go && view.options.memory_limit.is_none()
 }
 
 /// While no worker is, any one has room for all the cells of another.

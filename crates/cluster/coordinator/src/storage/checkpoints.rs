@@ -74,14 +74,19 @@ impl CheckpointSchedule {
         self.not_collected = findings.not_collected;
     }
 
-    /// Whether to start an attempt. The full interval is waited only after a checkpoint succeeds.
+    /// The time over which to spread an attempt, if one should start. The full interval is waited only after a
+    /// checkpoint succeeds, and not if a stop `is_waiting` for the next.
     /// An interrupted attempt is retried at once, because the input that a recovery would replay
     /// keeps growing.
-    pub fn is_due(&self, now: Duration, interval: Duration) -> bool {
-        self.running.is_none()
-            && now - self.saved_at >= interval
+    pub fn due(&self, now: Duration, interval: Duration, is_waiting: bool) -> Option<Duration> {
+        let is_due = self.running.is_none()
+            && (is_waiting || now - self.saved_at >= interval)
             && (self.failed_at)
-                .is_none_or(|at| now - at >= interval.min(timing::CHECKPOINT_RETRY_PAUSE))
+                .is_none_or(|at| now - at >= interval.min(timing::CHECKPOINT_RETRY_PAUSE));
+        is_due.then(|| match is_waiting {
+            true => spread(interval).min(timing::LAST_CHECKPOINT_SPREAD),
+            false => spread(interval),
+        })
     }
 
     /// What there is to log about checkpoints.
@@ -173,7 +178,7 @@ fn spread(interval: Duration) -> Duration {
 }
 
 /// The attempt to start at `cut`, if one is possible and there is something new to save.
-pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<CheckpointAttempt> {
+pub fn start(state: &ControlState, cut: &Cut, spread: Duration) -> Option<CheckpointAttempt> {
     let (layout, checkpoints) = (&state.layout, &state.checkpoints);
     // A view is left out while a build is reading one of its checkpoints. Otherwise newer
     // checkpoints could replace that one, and it would be deleted. A lagging view is left out too,
@@ -218,7 +223,7 @@ pub fn start(state: &ControlState, cut: &Cut, interval: Duration) -> Option<Chec
                 .all(|it| it.serving().is_none() || it.is_stopped()));
     (possible && !is_current).then(|| CheckpointAttempt {
         bases: Arc::new(Bases::new(layout.views.keys().copied(), &bases)),
-        spread_ms: spread(interval).as_millis().try_into().unwrap_or(u32::MAX),
+        spread_ms: spread.as_millis().try_into().unwrap_or(u32::MAX),
     })
 }
 
@@ -460,16 +465,16 @@ mod tests {
         let (at, interval) = (Duration::from_secs, Duration::from_secs(10));
         let mut schedule = CheckpointSchedule::default();
         schedule.note(None, Some(1), at(3));
-        assert!(!schedule.is_due(at(12), interval));
-        assert!(schedule.is_due(at(13), interval));
+        assert!(schedule.due(at(12), interval, false).is_none());
+        assert!(schedule.due(at(13), interval, false).is_some());
 
         schedule.note(Some(2), Some(1), at(13));
-        assert!(!schedule.is_due(at(15), interval));
+        assert!(schedule.due(at(15), interval, false).is_none());
         schedule.note(None, Some(1), at(15));
-        assert!(schedule.is_due(at(15), interval));
+        assert!(schedule.due(at(15), interval, false).is_some());
 
         schedule.note(Some(3), Some(1), at(16));
         schedule.note(None, Some(3), at(19));
-        assert!(!schedule.is_due(at(28), interval));
+        assert!(schedule.due(at(28), interval, false).is_none());
     }
 }

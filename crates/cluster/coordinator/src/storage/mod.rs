@@ -7,6 +7,7 @@ pub(crate) mod janitor;
 pub(crate) mod lifting;
 pub(crate) mod marker;
 pub(crate) mod predecessors;
+pub(crate) mod read_back;
 pub(crate) mod reservations;
 pub(crate) mod snapshots;
 pub(crate) mod survivors;

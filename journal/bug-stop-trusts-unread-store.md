@@ -1,0 +1,16 @@
+# A planned stop lost a table whose checkpoint had unnoticed damage
+
+**Found by** a tester (a model), who flipped a bit in two objects of each stripe, and sent a half-full worker SIGTERM. A table of trimmed input was then suspended for good.
+
+**Cause.** A worker whose cells fit nowhere else [exited at once](bug-restart-rebuilds-views.md), though it had the only good copy. The janitor reads 1.5 MB a second, so it had not met the damage.
+
+**Fix.** Before such a worker goes, the leader [reads back](../crates/cluster/coordinator/src/nodes/farewells.rs) just what its recovery would read. Damage has the view saved again in full.
+If the store itself fails, the worker hands its cells over after all, however full the others are.
+
+**A second cause,** which the new simulation found in three seeds of 24. The stopped cell's parts were sound, but the janitor then met damage in *another* cell's part.
+That made the whole checkpoint unusable, so the view was suspended, which dropped the other cell, whose rows were in no good checkpoint. A crash could do the same.
+A recovery that has nothing else now tries a misread checkpoint, and gives it up only if the parts that it needs read wrongly.
+
+**Tests.** The simulator's [`full`](../crates/testing/simulator/src/full.rs) damages the store before each stop, or takes it away. It failed without the second fix. The tester's script holds.
+
+**Cost.** The leader reads the stopping process's share of the store once, unless the log still has all its input. Reading back ends after 35 s, so a share of more than some tens of gigabytes is checked only in part.
