@@ -23,6 +23,7 @@ mod elastic;
 mod failover;
 mod first_plan;
 mod frozen;
+mod full;
 mod isolation;
 mod lost_machine;
 mod many;

@@ -25,9 +25,9 @@ use crate::world::World;
 use crate::world::network::NetworkHealth;
 use crate::world::storage::LogHealth;
 use crate::{
-    bad_links, elastic, failover, first_plan, frozen, isolation, lost_machine, overload, polling,
-    redefinition, sharing, shortened_log, sick, slow_worker, succession, takeover, unheard,
-    wrong_clocks,
+    bad_links, elastic, failover, first_plan, frozen, full, isolation, lost_machine, overload,
+    polling, redefinition, sharing, shortened_log, sick, slow_worker, succession, takeover,
+    unheard, wrong_clocks,
 };
 
 /// From the end of the last fault, the cluster has this long to be fresh again, or to halt.
@@ -85,6 +85,8 @@ pub enum Scenario {
     Frozen,
     /// The same in `expiry`, or in `chains` with ranges, where cells' shadows then take the ranges' steps ahead of time.
     FrozenRanges,
+    /// Workers at their memory limits stop, crash and are lost. The same feed must be carried afterwards.
+    Full,
     /// One coordinator, router or worker fails and never comes back. Its peers must do without it.
     Loss,
     /// One node loses some of its links, in either direction. The cluster must go on meanwhile.
@@ -104,6 +106,8 @@ pub enum Scenario {
     SlowWorker,
     /// The same beside a view of another stream, for whose sake the flooded one is left behind.
     FloodedView,
+    /// A worker takes over a lost one's cell, and is then slow. It must lose both.
+    SlowStandIn,
     /// Nodes are told to stop at any moment, in half the runs among any other faults.
     Handover,
     /// A recovery loses a worker that it is filling, or a router. It must keep what it has loaded.
@@ -184,6 +188,8 @@ impl Run {
                 | Scenario::Sick
                 | Scenario::SlowWorker
                 | Scenario::FloodedView
+                | Scenario::SlowStandIn
+                | Scenario::Full
         ) {
             // A change of plan is given up only at an eviction.
             setup.policy.replanning = Arc::new(ByTraffic);
@@ -191,6 +197,9 @@ impl Run {
         if scenario == Scenario::FirstPlan {
             setup.policy.partitioning = Partitioning::SkewAware;
             setup.policy.replanning = Arc::new(ByTraffic);
+        }
+        if scenario == Scenario::Full {
+            full::prepare(&mut setup, &random);
         }
         if scenario == Scenario::Isolation {
             setup.policy.suspend_after = Duration::from_secs(random.pick(&[2, 5, 60]));
@@ -305,6 +314,8 @@ impl Run {
             | Scenario::Sick
             | Scenario::SlowWorker
             | Scenario::FloodedView
+            | Scenario::SlowStandIn
+            | Scenario::Full
             | Scenario::Takeover
             | Scenario::Redefinition
             | Scenario::Unheard => unreachable!("they have returned"),
@@ -332,6 +343,8 @@ impl Run {
             Scenario::Sick => sick::play(clients, random).await,
             Scenario::SlowWorker => slow_worker::play(clients, random).await,
             Scenario::FloodedView => slow_worker::play_beside_another(clients, random).await,
+            Scenario::SlowStandIn => slow_worker::play_with_stand_in(clients, random).await,
+            Scenario::Full => full::play(clients, random).await,
             Scenario::Takeover => takeover::play(clients, random).await,
             _ => return None,
         })
@@ -537,9 +550,12 @@ fn count_nodes(scenario: Scenario, setup: &mut Setup) {
             {
                 *count = overload::WORKERS
             }
-            Scenario::SlowWorker | Scenario::FloodedView if *role == Role::Worker => {
+            Scenario::SlowWorker | Scenario::FloodedView | Scenario::SlowStandIn
+                if *role == Role::Worker =>
+            {
                 *count = slow_worker::WORKERS
             }
+            Scenario::Full if *role == Role::Worker => *count = full::WORKERS,
             Scenario::Sick if *role == Role::Worker => *count = 4,
             Scenario::Sick | Scenario::Handover => *count = 2.max(*count),
             Scenario::Replicas if *role == Role::Worker => *count += 1,

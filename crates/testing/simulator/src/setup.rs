@@ -27,6 +27,8 @@ pub struct Setup {
     pub bulky: bool,
     /// The memory past which a worker freezes rows.
     pub hot_bytes: Option<u64>,
+    /// The memory at which it suspends a view, or has input refused.
+    pub memory_limit: Option<u64>,
     /// Whether views keep recent ranges.
     pub ranges: bool,
     /// Whether views read other views.
@@ -78,6 +80,7 @@ impl Setup {
             duration: random.millis(6000..14_000) * if random.chance(0.05) { 8 } else { 1 },
             bulky: random.chance(0.02),
             hot_bytes: None,
+            memory_limit: None,
             ranges: false,
             chains: false,
             unions: false,

@@ -42,6 +42,15 @@ pub async fn play_beside_another(clients: &Clients, random: &Random) -> Outcome<
 }
 
 pub async fn play(clients: &Clients, random: &Random) -> Outcome<Duration> {
+    play_with(clients, random, false).await
+}
+
+/// The slow worker has taken over a lost one's cell, and no flood follows.
+pub async fn play_with_stand_in(clients: &Clients, random: &Random) -> Outcome<Duration> {
+    play_with(clients, random, true).await
+}
+
+async fn play_with(clients: &Clients, random: &Random, has_loss: bool) -> Outcome<Duration> {
     let loaded = Loaded::new(clients, random).await?;
     let world = &clients.world;
     let critical = "ALTER MATERIALIZED VIEW counts SET (priority = 'critical')";
@@ -61,6 +70,9 @@ pub async fn play(clients: &Clients, random: &Random) -> Outcome<Duration> {
         let outcome = async {
             let busy = busiest(&loaded, Duration::from_secs(5)).await;
             set_price(TRIAL_PRICE.mul_f64(USUALLY_BUSY / busy));
+            if has_loss {
+                return slow_stand_in(&loaded).await;
+            }
             slow_one(&loaded).await?;
             set_spacing(Some(FLOOD_SPACING));
             overload_all(&loaded).await
@@ -106,6 +118,27 @@ async fn slow_one(loaded: &Loaded<'_>) -> Outcome<()> {
     victim.slow_down(1);
     sleep(Duration::from_secs(10)).await;
     (loaded.until(|| !is_out(), "a worker that is sound again gets no cells")).await
+}
+
+async fn slow_stand_in(loaded: &Loaded<'_>) -> Outcome<()> {
+    let oracle = &loaded.clients.oracle;
+    let is_out = |name: &String| {
+        oracle
+            .truth()
+            .audit
+            .serves_without(std::slice::from_ref(name))
+    };
+    sleep(Duration::from_secs(5) + loaded.random.millis(0..2000)).await;
+    let lost = loaded.lose_a_bystander();
+    (loaded.until(|| is_out(&lost), "the lost cells are not back")).await?;
+    let holders = oracle.truth().audit.bystanders();
+    let cells = |name: &String| holders.iter().filter(|it| *it == name).count();
+    let workers = loaded.living_workers().into_iter();
+    let victim = workers.max_by_key(|it| cells(&it.name)).expect("some live");
+    let has_two = cells(&victim.name) > 1;
+    (loaded.clients.world.verdict).count("slow stand-ins", has_two.into());
+    victim.slow_down(SLOWNESS);
+    (loaded.until(|| is_out(&victim.name), "a slow worker keeps its cells")).await
 }
 
 /// Waits for `period`, and returns the part of it for which the busiest worker ran.

@@ -114,6 +114,18 @@ fn promises_hold_while_shadows_take_the_steps_of_ranges() {
 }
 
 #[test]
+fn full_workers_carry_their_load_again_after_stops_crashes_and_losses() {
+    let events = [
+        "nodes relieved",
+        "crashes",
+        "stops after damage",
+        "machines lost",
+        "stops without a store",
+    ];
+    assert_covers(&run(Scenario::Full, 0..16), &events);
+}
+
+#[test]
 fn promises_hold_under_faults() {
     let events = [
         "builds given up",
@@ -262,6 +274,11 @@ fn a_slow_worker_loses_its_cells_and_an_overloaded_one_keeps_them() {
         &run(Scenario::SlowWorker, 0..16),
         &["slow workers", "batches held"],
     );
+}
+
+#[test]
+fn a_slow_worker_that_stands_in_for_a_lost_one_loses_its_cells_too() {
+    assert_covers(&run(Scenario::SlowStandIn, 0..6), &["slow stand-ins"]);
 }
 
 #[test]

@@ -73,6 +73,11 @@ impl Bucket {
         }
     }
 
+    /// Leaves it as if it were new.
+    pub fn lose_all(&self) {
+        self.objects.contents().clear();
+    }
+
     /// Every key but the cluster's marker.
     fn shards(&self) -> Vec<String> {
         let objects = self.objects.contents();

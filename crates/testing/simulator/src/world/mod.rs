@@ -96,8 +96,9 @@ impl World {
             policy: setup.policy.clone(),
             worker_threads: setup.worker_threads,
             limits: worker::Limits {
+                memory: setup.memory_limit,
                 hot: setup.hot_bytes,
-                ..Default::default()
+                frozen: None,
             },
             expected_exit,
             machines: Rc::default(),
