@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Decision, Entry, Node, Position, Role, Subject, Takers, timing,
+    Change, CheckpointAttempt, ControlState, Cut, Decision, Entry, Node, Position, Role, Subject,
+    Takers, timing,
 };
 use skewproof_net::Standing;
 
@@ -217,11 +218,7 @@ impl Decider {
                 ));
             }
             if changes.is_empty() {
-                let is_awaited = self.views.drains.farewells.await_checkpoint();
-                let interval = self.policy.checkpoint_interval;
-                let spread = self.schedule.due(now, interval, is_awaited);
-                cut.checkpoint_attempt =
-                    spread.and_then(|spread| checkpoints::start(&self.state, &cut, spread));
+                cut.checkpoint_attempt = self.checkpoint_attempt(&cut);
             }
             self.last.cut = now;
             cut.owed_after = self.lag.lost_rows.owed_after.or(self.state.owed_after());
@@ -244,6 +241,14 @@ impl Decider {
             changes,
         })?;
         Some(Entry::Decision(decision))
+    }
+
+    /// The attempt to start at `cut`, if any.
+    fn checkpoint_attempt(&self, cut: &Cut) -> Option<CheckpointAttempt> {
+        let (now, interval) = (self.liveness.now, self.policy.checkpoint_interval);
+        let is_awaited = self.views.drains.farewells.await_checkpoint();
+        let spread = self.schedule.due(now, interval, is_awaited)?;
+        checkpoints::start(&self.state, cut, spread)
     }
 
     /// How long [`Self::decide`] can wait if nothing else happens.
