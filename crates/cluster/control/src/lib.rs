@@ -30,8 +30,10 @@ mod commits;
 mod definitions;
 mod deployments;
 mod derived;
+mod distrust;
 mod entry;
 mod eras;
+mod fences;
 mod format;
 mod halt;
 mod holding;
@@ -83,10 +85,12 @@ pub use commits::{Commit, Commits, Reads, STAGE_LIFETIME_MICROS, StageId, Target
 pub use definitions::{Definition, Definitions, OUTCOME_UNKNOWN, OUTDATED};
 pub use deployments::Deployments;
 pub use derived::DerivedRows;
+pub use distrust::Proof;
 pub use entry::{
     Change, CheckpointAttempt, Command, Cut, Decision, Entry, Hold, Mark, PinnedFor, Position,
 };
 pub use eras::Eras;
+pub use fences::Fences;
 pub use format::{Format, STORED, StoredFormat, Unreadable, none_if_absent};
 pub use halt::{Halt, Lacking, Loss, pause_after_check};
 pub use holding::Start;

@@ -99,8 +99,14 @@ pub struct ControlState {
     /// The commits and definitions that are about to be decided.
     #[serde(default)]
     pub(crate) announcements: crate::announcements::Announcements,
+    /// The fences that those have put into the input.
+    #[serde(default)]
+    pub fences: crate::Fences,
     /// Who has created which views.
     pub owners: Arc<Owners>,
+    /// Which relations have been proved wrong.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) proofs: crate::distrust::Proofs,
     /// Which views are read from shared views.
     pub(crate) sharing: Arc<Sharing>,
     /// The views that are kept for aggregates which are read again and again.
@@ -363,6 +369,10 @@ impl ControlState {
                 self.withdraw_loss(report);
                 Ok(())
             }
+            Command::Distrust(proof) => {
+                self.distrust(proof);
+                Ok(())
+            }
             Command::Keep(new) => {
                 self.keep(*new);
                 Ok(())
@@ -504,7 +514,7 @@ impl ControlState {
     }
 
     fn cut(&mut self, mut cut: Cut) {
-        self.commits.note_cut(self.clock_micros);
+        self.commits.note_cut(&cut, self.clock_micros);
         self.announcements.close_lapsed(self.clock_micros);
         cut.time_micros = self.next_time_micros();
         cut.hold.eras = self.advance_eras(&cut);

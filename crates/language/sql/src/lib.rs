@@ -35,8 +35,8 @@ mod zone_check;
 
 pub use bind::{Accepted, AggregateCall, Constant, ConstantKind, accepted};
 pub use catalog::{
-    Define, Rebind, compile_again, definitions, named_views, origins_definition, plain_views_in,
-    renewing_text, statements_for, why_outdated,
+    Define, Rebind, compile_again, definitions, has_earlier_plan, named_views, origins_definition,
+    plain_views_in, renewing_text, statements_for, why_outdated,
 };
 pub use compile::Written;
 pub use declarations::restore_declarations;
@@ -50,7 +50,6 @@ pub use sqlparser::ast;
 pub use statement::{Explained, Statement, parse};
 pub use syntax::{cast, name as folded_name, parameter_position, relation_name};
 pub use tokens::without_secrets;
-pub use topic::warning_about;
 pub use write::{
     Batches, MAX_WRITTEN_BYTES, Records, Write, copy_target, insert_rows, too_much_written,
 };

@@ -23,6 +23,13 @@ pub struct Step {
     pub adds_row: bool,
 }
 
+/// What a change that is no repeat does to a key that several rows have.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Sharer {
+    Arrives,
+    Leaves,
+}
+
 /// The state of a key after the last change that was no repeat.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Sharing {
@@ -69,6 +76,14 @@ impl Step {
         self.transaction(old).then(in_transaction).is_le()
     }
 
+    /// Whether it is surely a repeat, and of a state that its key has left. Either order can mislead by itself: a
+    /// clock may be set back, and a late commit or a restored source has lower LSNs.
+    pub fn is_outdated(self, old: &Origin) -> bool {
+        self.transaction(old).is_lt()
+            && old.sharing.lsn.is_some_and(|it| self.lsn < it)
+            && old.effect != Effect::Rejected
+    }
+
     fn others(self, old: &Origin) -> Option<u64> {
         (old.sharing.others).filter(|_| old.sharing.lsn.is_some() && self.is_in_transaction_of(old))
     }
@@ -80,6 +95,14 @@ impl Step {
     /// For a deletion: whether it leaves a row under its key.
     pub fn leaves_a_row(self, old: &Origin) -> bool {
         (self.others(old)).is_some_and(|others| others > 0 || self.is_repeat(old))
+    }
+
+    pub fn as_sharer(self, effect: Effect, old: &Origin) -> Option<Sharer> {
+        let sharer = match effect {
+            Effect::Deletion => self.leaves_a_row(old).then_some(Sharer::Leaves),
+            _ => (self.adds_row && old.has_row()).then_some(Sharer::Arrives),
+        };
+        sharer.filter(|_| !self.is_repeat(old))
     }
 
     /// The key's state after this change, which would have this `effect` on a single row.
