@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
-    Change, ControlState, Decision, Entry, Node, Position, Role, Subject, Takers, timing,
+    Change, CheckpointAttempt, ControlState, Cut, Decision, Entry, Node, Position, Role, Subject,
+    Takers, timing,
 };
 use skewproof_net::Standing;
 
@@ -210,7 +211,6 @@ impl Decider {
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
             let entered = self.entered.restrain(&self.state, &mut cut);
-            let interval = self.policy.checkpoint_interval;
             cut.hold.stride = Arc::new(self.striding.next(&self.state, &self.policy, now));
             if changes.is_empty() {
                 changes.extend(jumps::fall(
@@ -219,8 +219,8 @@ impl Decider {
                     self.clocks_behind_for,
                 ));
             }
-            if changes.is_empty() && self.schedule.is_due(now, interval) {
-                cut.checkpoint_attempt = checkpoints::start(&self.state, &cut, interval);
+            if changes.is_empty() {
+                cut.checkpoint_attempt = self.checkpoint_attempt(&cut);
             }
             (self.last.cut, self.last.cuts_apart) = (now, now.saturating_sub(self.last.cut));
             cut.owed_after = self.lag.lost_rows.owed_after.or(self.state.owed_after());
@@ -243,6 +243,14 @@ impl Decider {
             changes,
         })?;
         Some(Entry::Decision(decision))
+    }
+
+    /// The attempt to start at `cut`, if any.
+    fn checkpoint_attempt(&self, cut: &Cut) -> Option<CheckpointAttempt> {
+        let (now, interval) = (self.liveness.now, self.policy.checkpoint_interval);
+        let is_awaited = self.views.drains.farewells.await_checkpoint();
+        let spread = self.schedule.due(now, interval, is_awaited)?;
+        checkpoints::start(&self.state, cut, spread)
     }
 
     /// How long [`Self::decide`] can wait if nothing else happens.
@@ -287,7 +295,7 @@ impl Decider {
         let (state, liveness, drains) = (&self.state, &self.liveness, &self.views.drains);
         let report = self.term().and(liveness.report(node))?;
         let is_stuck = liveness.now >= self.last.decision + timing::LEAVES_UNANSWERED_AFTER;
-        let is_needed = || departures::has_work_to_hand_over(state, liveness, drains, node);
+        let is_needed = || departures::has_work_to_hand_over(state, liveness, node);
         Some(Standing {
             state: overview::condition(state, liveness, drains, node, report).into(),
             may_stop: report.is_leaving && (is_stuck || state.halted.is_some() || !is_needed()),
@@ -353,6 +361,9 @@ impl Decider {
         if changes.is_empty() {
             changes.extend(crate::building::uncopied::change(state, liveness));
         }
+        if changes.is_empty() {
+            changes = self.views.drains.see_off(state, liveness);
+        }
         if assignment != state.layout.assignment {
             changes.push(Change::AssignRouters(assignment));
         }
@@ -362,6 +373,7 @@ impl Decider {
         }
         if !changes.is_empty() {
             self.views.drains.resume(&mut changes);
+            (self.views.drains.absences).note_crashes(state, liveness, &changes);
             changes.extend(room::make_for_evictions(state, liveness, &changes));
             return changes;
         }
