@@ -152,3 +152,31 @@ def test_a_name_that_says_how_debeziums_field_is_read_cannot_change(cluster: Clu
     table = Changes(kafka).table(cluster, f"{COLUMNS}, __ts_ms TIMESTAMPTZ")
     with pytest.raises(psycopg.NotSupportedError, match="Debezium"):
         cluster.sql(f"ALTER TABLE {table} {action}")
+
+
+def test_no_kept_read_subscription_or_transaction_goes_on_with_a_stopped_table(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([event("c", 1, 1, 1)])
+    table = topic.table(cluster, COLUMNS, EVENTS)
+    topic.await_copied(cluster, table)
+    cluster.sql(f"CREATE TABLE {table}_copy ({COLUMNS})")
+    polls = [f"SELECT v, count(*) FROM {table} GROUP BY 1", f"SELECT * FROM {table} ORDER BY v LIMIT 3"]
+    with cluster.connect(1) as poller, cluster.connect(1) as subscriber:
+        poller.execute("SET keep_reads = 0")
+
+        def is_kept(query: str) -> bool:
+            poller.execute(query)
+            lines = [line for (line,) in poller.execute(f"EXPLAIN {query}") if line.startswith("kept ")]
+            return bool(lines) and all("(live)" in line for line in lines)
+
+        eventually(lambda: all([is_kept(it) for it in polls]))
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is stopped"):
+            with subscriber.cursor().copy(f"COPY (SUBSCRIBE (SELECT v FROM {table})) TO STDOUT") as changes:
+                changes.read_row()
+                topic.send([(None, {"op": "t", "source": {"ts_ms": 2}}), event("c", 2, 2, 3)])
+                while row := changes.read_row():
+                    assert row[-1] != "2"
+        copying = f"INSERT INTO {table}_copy SELECT * FROM {table}"
+        for query in *polls, f"SELECT v FROM {table} WHERE id = 1", copying, f"BEGIN; {polls[0]}":
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is stopped"):
+                poller.execute(query)
