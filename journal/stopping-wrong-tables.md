@@ -9,8 +9,8 @@ Suspicion stops nothing, because people read these tables during incidents.
 | Case | Choice | Why not the other |
 |---|---|---|
 | Truncation | Declare that it is sent or never happens. The event stops the table if an older row is there. | Applying it needs an order among partitions, and numbers for deletions that no message stands for. |
-| Second snapshot | [Stop](../crates/front/connectors/src/snapshots.rs) if a row is older than the first row of a snapshot that has ended. | Deleting that row is wrong after a partial snapshot. Stopping at every snapshot punishes the manual's own remedies. Nothing is proved once snapshots have named two source tables, since each shard's leaves out the others' rows. |
-| NaN | Declare. | Rejecting every NULL leaves healthy tables stale. |
+| Second snapshot | [Stop](../crates/front/connectors/src/snapshots.rs) if a row is older than the first row of a snapshot that has ended, and that a later change has followed. | Deleting that row is wrong after a partial snapshot. Stopping at every snapshot punishes the manual's own remedies. Nothing is proved once events have named two source tables, since each shard's leaves out the others' rows. |
+| NaN | Declare. Stop if Debezium spells one out, since no option could have it applied. | Rejecting every NULL leaves healthy tables stale. |
 | A version that starts again | Declare. | Debezium's repeats look the same once a copier has restarted. |
 | Deferrable key | Declare. Stop if a deletion shows the newer row's values, and not an older one's. | Equal rows, as in a shift of keys, would stop healthy tables if only the table's row were compared. |
 | Moved key | Declare. Stop if `'fixed'` proves false and only producers' clocks decide. | Stopping at each move hits healthy backlogs. |
@@ -25,12 +25,21 @@ Suspicion stops nothing, because people read these tables during incidents.
 - The declarations depend only on the definition. Looking at the topic's settings would have saved some users an option, but `skewproof.streams` could not then list what an older table lacks.
 - Declaring reads nothing again, so the upgrade's step cannot overwrite what SQL wrote.
 
-**What remains.** [`test_known_issues_capture.py`](../tests/known_issues/test_known_issues_capture.py) shows the first four.
+**Three healthy tables that the first version stopped.** A tester (a model) found them, two with a real Debezium. Each was a guess that stood in for a proof, and each has its case in [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs).
+
+| The history | The guess | Now |
+|---|---|---|
+| A blocking snapshot of two tables, under steady deletions | That earlier deletions come within 5 s of a table's last row. They wait for all tables. | The check waits for a change that was made after the snapshot began. |
+| A second shard joins one that had begun empty | That each source table has a snapshot. | Every event's table is counted. |
+| A row is deleted in SQL, as the remedy says, and another snapshot comes | That a large table still has a row whose origin is old. | All its keys are read. |
+
+**What remains.** [`test_known_issues_capture.py`](../tests/known_issues/test_known_issues_capture.py) shows the first five.
 
 | Case | Why it is still open |
 |---|---|
 | A second snapshot under the source's own versions | Such a table keeps no origins of its rows, so nothing says which the snapshot left out. |
 | A snapshot of one row or none, or with a rejected row | Debezium marks a lone row only as the last. Older connectors date each row by itself, so its time says nothing about where the snapshot began. |
+| A snapshot that no change has followed yet | The missing deletions may still be on their way. The rejects warn meanwhile. |
 | A column that events lack, as a generated one | A column that only SQL writes looks the same. |
 | Rows go back while Debezium repeats a source without LSNs | [Only PostgreSQL's events](bug-rows-go-back.md) have two orders to confirm each other. Stopping would hit every healthy restart, and nothing can be declared, since any connector may restart. |
 | A default of an added column, a time out of range, and what only schemas show | [No event proves these](#what-no-event-proves). |

@@ -28,6 +28,11 @@ UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = 
         [(2, 2), (3, 3)],
     ),
     "a second snapshot of one row": ("", [*FIRST_SNAPSHOT, event(2, "r", 2, 2, "last")], [(2, 2)]),
+    "a second snapshot that no change follows": (
+        "",
+        [*FIRST_SNAPSHOT, event(2, "r", 2, 2, "first"), event(2, "r", 3, 3, "last")],
+        [(2, 2), (3, 3)],
+    ),
     "a generated column": ("", [event(1, "r", 1, 2, "last"), event(2, "c", 2, None)], [(1, 2), (2, 4)]),
     "a repeat after a restart, with no LSN": ("", [put("c", 1), put("u", 2), put("c", 1)], [(1, 2)]),
 }

@@ -49,8 +49,9 @@ def check_altering(cluster: Cluster, rounds: int, has_origins: bool) -> None:
 def check_sharing(cluster: Cluster, kafka: Kafka, rounds: int) -> None:
     """A row arrives at a deferrable key before the one that the release copied leaves it."""
     key, source = rounds % KEYS, {"connector": "postgresql", "ts_ms": 1}
-    for lsn, (op, part) in enumerate([("c", "after"), ("d", "before")]):
-        event = json.dumps({"op": op, part: {"id": key, "round": -1}, "source": {**source, "lsn": lsn}})
+    [(copied,)] = cluster.sql(f"SELECT round FROM followed WHERE id = {key}")
+    for lsn, (op, part, value) in enumerate([("c", "after", -1), ("d", "before", copied)]):
+        event = json.dumps({"op": op, part: {"id": key, "round": value}, "source": {**source, "lsn": lsn}})
         Topic(kafka, 1, name="changes").write([event], key=lambda _: json.dumps({"id": key}))
     cluster.await_rows("SELECT count(*) FROM followed_rejected WHERE strpos(error, 'seems to be another') > 0", [(1,)])
     cluster.await_rows(f"SELECT round FROM followed WHERE id = {key}", [(-1,)])

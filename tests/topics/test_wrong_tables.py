@@ -122,6 +122,7 @@ def test_only_a_snapshot_that_omits_a_row_stops_a_table(cluster: Cluster, kafka:
         for topic, keys in (healthy, range(10)), (lossy, range(10 - turn)):
             for row in snapshot(keys, now + 1000 * turn):
                 topic.send([row], partition=hash(row[0]) % 2, timestamp=now + 1000 * turn)
+            topic.send([event("u", 0, 2, now + 1000 * turn + 1)], timestamp=now + 1000 * turn + 1)
         if turn:
             await_stop(cluster, tables[1], "snapshot")
             cluster.sql(f"ALTER TABLE {tables[1]} RESUME")

@@ -1,7 +1,7 @@
 //! Stops the reads of a relation whose rows have been [proved wrong](skewproof_control::Proof).
 
 use skewproof_control::{Command, ControlState, Proof, ViewId};
-use skewproof_query::{Row, Selection, SqlError, quote_identifier};
+use skewproof_query::{SqlError, quote_identifier};
 
 use crate::Client;
 
@@ -36,8 +36,8 @@ impl Client {
         self.command(Command::Distrust(proof)).await
     }
 
-    /// Like [`Self::select`], for whoever goes on writing to a table while its reads are stopped.
-    pub async fn select_even_if_wrong(&self, selection: &Selection) -> Result<Vec<Row>, SqlError> {
-        WANTS_WRONG_ROWS.scope((), self.select(selection)).await
+    /// Lets `reading` see wrong rows, for whoever goes on writing to a table while its reads are stopped.
+    pub async fn even_if_wrong<T>(reading: impl Future<Output = T>) -> T {
+        WANTS_WRONG_ROWS.scope((), reading).await
     }
 }

@@ -27,6 +27,8 @@ const OUTRANKED: &str = "the source has inserted this key with a version that is
 const OTHER_VALUES: &str = "this deletion is applied although its row here has other values, as later ones \
     may be; that is right if compaction dropped an update or a statement changed the row, but under a \
     deferrable key another row may be missing, so flatten with add.fields=op,source.ts_ms,lsn";
+const TWO_FIELDS: &str = "this change is not applied again, since it has different values under a column's \
+    present and former names; name the right field in the option fields";
 
 struct Change<'a> {
     message: &'a mut Message,
@@ -34,6 +36,15 @@ struct Change<'a> {
     /// In [`Checks::columns`].
     values: Row,
     is_deletion: bool,
+}
+
+impl Change<'_> {
+    /// Whether it comes again, and would now give its `row` the value of another field. Both have these `columns`.
+    fn changes_its_field(&self, row: Option<&Row>, columns: &[usize]) -> bool {
+        let twice_named = self.message.doubts.twice_named.iter();
+        let mut places = twice_named.filter_map(|at| columns.binary_search(at).ok());
+        row.is_some_and(|row| places.any(|at| row[at] != self.values[at]))
+    }
 }
 
 /// The good records of some messages, in the order in which they were gathered.
@@ -114,6 +125,7 @@ impl<'a> Checks<'a> {
             let fault = match loses {
                 true => (change.message.doubts.version)
                     .then(|| if has_lsn { LSN_TOO_LOW } else { TOO_OLD }.into()),
+                false if change.changes_its_field(row, &self.columns) => Some(TWO_FIELDS.into()),
                 false => change
                     .message
                     .doubts

@@ -159,7 +159,8 @@ impl History {
                 | TopicNote::WasCompacted
                 | TopicNote::SnapshotBegan
                 | TopicNote::SnapshotEnded
-                | TopicNote::SnapshotOf(_)
+                | TopicNote::SnapshotFollowed
+                | TopicNote::SourceTable(_)
                 | TopicNote::Hole
                 | TopicNote::HoleSettled
                 | TopicNote::SnapshotsSettled

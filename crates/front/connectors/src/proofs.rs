@@ -16,11 +16,13 @@ use crate::origins::{Arrival, Effect, KeyHash, Ledger, Origin, Sharer};
 use crate::settling::{Lookup, Shown};
 
 /// If so many of a table's rows are all newer than a truncation, it is one that Debezium repeats.
-pub const SAMPLE_ROWS: usize = 8192;
+const SAMPLE_ROWS: usize = 8192;
 /// So many shared keys are remembered. All of them are free again when their transaction ends.
 const MOST_SHARED: usize = 1 << 16;
 const NEWCOMER_LEFT: &str = "two rows had one deferrable key and the newer has left it, so the row here has \
     the values of one that is gone; update the other at the source";
+const SOURCE_HAS_NAN: &str = "the source's row has a NUMERIC that is NaN or infinite, which no such column here \
+    can hold; change it at the source, or make the table again with a DOUBLE PRECISION or a TEXT";
 
 /// For each shared key, the time of its transaction, and the rows that the table's has replaced.
 #[derive(Default)]
@@ -39,7 +41,25 @@ pub fn find(
     {
         messages[at].proof = Some(TRUNCATED);
     }
+    if (messages.iter()).any(|it| it.arrival.as_ref().is_some_and(|it| it.has_nan)) {
+        find_nans(messages);
+    }
     find_newcomers_that_left(messages, &mut ledger.displaced, table, shown)
+}
+
+/// No option can have a NaN applied, so its row is wrong unless a later change is.
+fn find_nans(messages: &mut [&mut Message]) {
+    let mut later = BTreeSet::new();
+    for message in messages.iter_mut().rev() {
+        let Some(it) = message.arrival.as_deref() else {
+            continue;
+        };
+        if !message.is_bad() {
+            later.extend(it.hash());
+        } else if it.has_nan && it.hash().is_some_and(|it| !later.contains(&it)) {
+            message.proof = Some(SOURCE_HAS_NAN);
+        }
+    }
 }
 
 /// Whether the table has a row from before the truncation `at`, once all these messages have been saved.

@@ -71,22 +71,23 @@ impl Reads<'_> {
         })
     }
 
+    /// Copying goes on while the table's reads are stopped.
+    fn run<T>(&self, reading: impl Future<Output = T>) -> T {
+        self.runtime.block_on(Client::even_if_wrong(reading))
+    }
+
     fn select(&self, selection: &Selection) -> Result<Vec<Row>> {
-        Ok((self.runtime).block_on(self.client.select_even_if_wrong(selection))?)
+        Ok(self.run(self.client.select(selection))?)
     }
 
     fn look_up(&self, view: &Arc<View>, keys: &[&Row], columns: &[usize]) -> Result<Rows> {
         let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
-        let found = try_join_all(
-            selections
-                .iter()
-                .map(|it| self.client.select_even_if_wrong(it)),
-        );
+        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
         let split = |mut key: Row| {
             let values = key.split_off(key.len() - columns.len());
             (key, values)
         };
-        let found = self.runtime.block_on(found)?;
+        let found = self.run(found)?;
         Ok(found.into_iter().flatten().map(split).collect())
     }
 
@@ -106,13 +107,9 @@ impl Reads<'_> {
             ..Selection::all(wide.clone())
         };
         let selections = Vec::from_iter(Selection::lookups(&wide, keys, &[]).map(whole));
-        let found = try_join_all(
-            selections
-                .iter()
-                .map(|it| self.client.select_even_if_wrong(it)),
-        );
+        let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
         let mut rows = Rows::new();
-        for row in self.runtime.block_on(found)?.into_iter().flatten() {
+        for row in self.run(found)?.into_iter().flatten() {
             ensure!(
                 row.len() == wide.columns.len(),
                 "the table's columns have changed"
@@ -133,33 +130,6 @@ impl<'a> TableReads<'a> {
             origins,
             hold: None,
         }
-    }
-
-    /// Gives each row's key to `take`, with its version or NULL. It fails while the table's reads are stopped.
-    pub fn each_key(&self, mut take: impl FnMut(KeyHash, Value)) -> Result<()> {
-        let view = view_of(self.reads.client, self.reads.stream)?;
-        let table = view.table().context("it is no table")?;
-        let selection = columns_of(&view, &[&table.key, table.version.as_slice()].concat());
-        let mut take = |row: &[Value]| {
-            let (key, version) = row.split_at(table.key.len());
-            take(
-                KeyHash::of(key),
-                version.first().cloned().unwrap_or_default(),
-            );
-        };
-        let (outlet, mut pages) = Outlet::new();
-        let reading = async move {
-            let read = Read::Export(&selection, &outlet);
-            self.reads.client.snapshot().await?.read(read).await
-        };
-        let taking = async {
-            while let Some(page) = pages.recv().await {
-                page.rows().for_each(&mut take);
-            }
-        };
-        let (fetched, ()) = self.reads.runtime.block_on(join(reading, taking));
-        fetched?.rows.iter().for_each(|row| take(row));
-        Ok(())
     }
 }
 
@@ -203,7 +173,33 @@ impl Shown for TableReads<'_> {
         })
     }
 
-    fn has_put_before(&self, millis: u64) -> Result<bool> {
+    fn each_key(&self, mut take: impl FnMut(KeyHash, Value)) -> Result<()> {
+        let view = view_of(self.reads.client, self.reads.stream)?;
+        let table = view.table().context("it is no table")?;
+        let selection = columns_of(&view, &[&table.key, table.version.as_slice()].concat());
+        let mut take = |row: &[Value]| {
+            let (key, version) = row.split_at(table.key.len());
+            take(
+                KeyHash::of(key),
+                version.first().cloned().unwrap_or_default(),
+            );
+        };
+        let (outlet, mut pages) = Outlet::new();
+        let reading = async move {
+            let read = Read::Export(&selection, &outlet);
+            self.reads.client.snapshot().await?.read(read).await
+        };
+        let taking = async {
+            while let Some(page) = pages.recv().await {
+                page.rows().for_each(&mut take);
+            }
+        };
+        let (fetched, ()) = self.reads.run(join(reading, taking));
+        fetched?.rows.iter().for_each(|row| take(row));
+        Ok(())
+    }
+
+    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>> {
         let view = view_of(self.reads.client, self.origins)?;
         let compare = |name: &str, how, number: u64| {
             let at = view.columns.iter().position(|it| it.name == name);
@@ -225,10 +221,10 @@ impl Shown for TableReads<'_> {
         ];
         let found = self.reads.select(&Selection {
             filter: Some(Expr::Call(Operator::And, conditions, Type::Boolean)),
-            limit: Some(1),
-            ..Selection::all(view.clone())
+            limit: Some(most),
+            ..columns_of(&view, &[0])
         })?;
-        Ok(!found.is_empty())
+        Ok(found.concat())
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

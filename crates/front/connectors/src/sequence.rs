@@ -10,7 +10,7 @@ use std::sync::Arc;
 use skewproof_input::{Progress, TopicPlace};
 use skewproof_query::{Row, Stream};
 
-use crate::changes::{Change, Changes, Deletion, TRUNCATED};
+use crate::changes::{Change, Changes, Deletion, NOT_A_DECIMAL, TRUNCATED};
 use crate::feed::Fetched;
 use crate::filling::was_renamed;
 use crate::lsn::LsnOrder;
@@ -72,10 +72,11 @@ impl Sequence {
             Err(why) => {
                 let key = self.changes.key_of_bad(fetched.raw());
                 let mut arrival = self.arrival(place, fetched, key);
-                if why == TRUNCATED && !arrival.is_old {
-                    arrival.truncates = true;
+                arrival.truncates = why == TRUNCATED && !arrival.is_old;
+                arrival.has_nan = why.ends_with(NOT_A_DECIMAL) && !arrival.is_old;
+                if arrival.truncates || arrival.has_nan {
                     (arrival.origin.times.source, arrival.step) =
-                        Changes::place_of_truncation(fetched.raw());
+                        Changes::place_of_bad(fetched.raw());
                 }
                 let mut message = Message::bad(place, fetched.millis, why);
                 message.arrival = Some(Box::new(arrival));
@@ -104,7 +105,7 @@ impl Sequence {
         (it.is_insertion, it.step) = (change.is_insertion, change.step);
         (it.is_of_snapshot, it.adds_row) = (change.is_of_snapshot, change.adds_row);
         it.may_share_key = change.may_share_key;
-        it.snapshot_end = change.snapshot_end;
+        (it.snapshot_end, it.source_table) = (change.snapshot_end, change.source_table);
         it.old_row.clone_from(&change.old_row);
         it.leaving_row.clone_from(&change.leaving_row);
         if self.changes.is_deletion(change) {
@@ -159,7 +160,9 @@ impl Sequence {
             is_insertion: false,
             is_of_snapshot: false,
             snapshot_end: None,
+            source_table: None,
             truncates: false,
+            has_nan: false,
             step: None,
             sharer: None,
             leaving_row: Vec::new(),

@@ -8,7 +8,7 @@ use anyhow::Result;
 use arrow::array::RecordBatch;
 use skewproof_http::decode_objects;
 use skewproof_input::{Progress, SEQUENCE_LIMIT};
-use skewproof_query::{Row, Stream, Table};
+use skewproof_query::{Row, Stream, Table, Value};
 
 use crate::checks::Checks;
 use crate::message::Message;
@@ -37,8 +37,12 @@ pub trait Shown {
     /// The keys of so many rows, or of all if there are fewer.
     fn some_keys(&self, most: usize) -> Result<Vec<Row>>;
 
-    /// Whether any origin [is a put before](Origin::is_put_before) this time.
-    fn has_put_before(&self, millis: u64) -> Result<bool>;
+    /// Gives each row's key to `take`, with its version or NULL.
+    fn each_key(&self, take: impl FnMut(KeyHash, Value)) -> Result<()>;
+
+    /// The [keys](KeyHash::to_value) of so many origins that have a row from a change which both its source and its
+    /// message date before this time.
+    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>>;
 
     /// Has the next save enter only if nobody else writes the keys of these records from now on.
     fn hold(&mut self, records: &RecordBatch) -> Result<()>;

@@ -492,7 +492,8 @@ fn generation_of(note: &mut TopicNote) -> Option<&mut u32> {
         | TopicNote::WasCompacted
         | TopicNote::SnapshotBegan
         | TopicNote::SnapshotEnded
-        | TopicNote::SnapshotOf(_)
+        | TopicNote::SnapshotFollowed
+        | TopicNote::SourceTable(_)
         | TopicNote::Hole
         | TopicNote::HoleSettled
         | TopicNote::SnapshotsSettled => None,

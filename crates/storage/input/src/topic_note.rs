@@ -84,12 +84,14 @@ pub enum TopicNote {
     SnapshotEnded,
     /// No snapshot that began by this time is to be compared with the table.
     SnapshotsSettled,
-    /// A snapshot has come from the source table whose names have this checksum. Its value means nothing.
-    SnapshotOf(u32),
+    /// An event has come from the source table whose names have this checksum. Its value means nothing.
+    SourceTable(u32),
     /// The `Position` after the last hole that may hide a table's deletion.
     Hole,
     /// The last `Hole` for which the table has been compared with its topic.
     HoleSettled,
+    /// Debezium has sent a change that was made after the snapshot which began at this time.
+    SnapshotFollowed,
 }
 
 impl Producer {

@@ -53,7 +53,7 @@ pub struct Doubts {
     pub applied_slots: Option<usize>,
     /// Present if it comes again only to fill its row.
     pub filling: Option<Filling>,
-    /// The columns that it must not fill, since it has two fields for each.
+    /// If it comes again, the columns for which it has two fields. It may have been read by the other one.
     pub twice_named: Vec<usize>,
     /// What nothing can settle. It is applied, and the rejects say this once.
     pub suspicion: Option<&'static str>,
@@ -76,6 +76,7 @@ impl Doubts {
             || self.identity.is_some()
             || !self.absent.is_empty()
             || !self.old_row.is_empty()
+            || !self.twice_named.is_empty()
             || self.filling.is_some()
     }
 
@@ -83,7 +84,13 @@ impl Doubts {
     pub fn columns(&self) -> impl Iterator<Item = usize> {
         let source_key = self.identity.iter().flat_map(|it| &it.source_key);
         let compared = source_key.chain(&self.old_row).map(|it| it.0);
-        (self.nulls.iter().chain(&self.absent).copied()).chain(compared)
+        (self
+            .nulls
+            .iter()
+            .chain(&self.absent)
+            .chain(&self.twice_named)
+            .copied())
+        .chain(compared)
     }
 
     /// Why the change must be rejected, if it would replace `row`, which has the sorted `columns`.

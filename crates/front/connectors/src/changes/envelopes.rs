@@ -217,17 +217,34 @@ impl<'a> Event<'a> {
                 .is_some_and(|it| it != "\"incremental\"")
     }
 
-    /// Which end of its table's snapshot it is, if any, and a checksum of that table's names. A lone row is marked
-    /// only as the last.
-    pub fn snapshot_end(&self) -> Option<(SnapshotEnd, u32)> {
+    /// Which end of its table's snapshot it is, if any. A lone row is marked only as the last.
+    pub fn snapshot_end(&self) -> Option<SnapshotEnd> {
         let mark = (self.op == Op::Read).then(|| self.source_field("snapshot"))??;
-        let end = match mark.trim_matches('"') {
-            "first" | "first_in_data_collection" => SnapshotEnd::First,
-            "last" | "last_in_data_collection" => SnapshotEnd::Last,
-            _ => return None,
+        match mark.trim_matches('"') {
+            "first" | "first_in_data_collection" => Some(SnapshotEnd::First),
+            "last" | "last_in_data_collection" => Some(SnapshotEnd::Last),
+            _ => None,
+        }
+    }
+
+    /// A checksum of those names of its source's table that it has. Stored notes depend on it.
+    pub fn source_table(&self) -> u32 {
+        #[derive(serde::Deserialize)]
+        struct Source<'a> {
+            #[serde(borrow)]
+            name: Option<&'a RawValue>,
+            db: Option<&'a RawValue>,
+            schema: Option<&'a RawValue>,
+            table: Option<&'a RawValue>,
+        }
+        let names = match self
+            .source
+            .and_then(|it| serde_json::from_str::<Source>(it.get()).ok())
+        {
+            Some(it) => [it.name, it.db, it.schema, it.table].map(|it| it.map(RawValue::get)),
+            None => ["name", "db", "schema", "table"].map(|it| self.source_field(it)),
         };
-        let names = ["name", "db", "schema", "table"].map(|it| self.source_field(it).unwrap_or(""));
-        Some((end, crc32fast::hash(names.concat().as_bytes())))
+        crc32fast::hash(String::from_iter(names.into_iter().flatten()).as_bytes())
     }
 
     pub fn step(&self) -> Option<Step> {

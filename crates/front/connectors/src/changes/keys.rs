@@ -190,7 +190,8 @@ impl Changes {
     }
 
     /// Under `REPLICA IDENTITY USING INDEX`, Debezium makes up a deletion's key, even in the message's key. So a
-    /// key of zeros means its own row only if that has the real values of the `leaving` one.
+    /// key of zeros means its own row only if that has those values of the `leaving` one which its schema shows
+    /// to be real.
     pub(super) fn identity_under_blank_key(
         &self,
         deletion: &Event,
@@ -202,10 +203,10 @@ impl Changes {
         let is_doubted = self.table().key.iter().all(is_blank_at) && deletion.is_of_postgresql();
         let is_real = |(at, _): &&(usize, Value)| {
             let column = &self.table().columns[*at];
-            let default =
-                described(&self.stream, fields, &column.name).and_then(|it| it.default.as_ref());
-            field(&deletion.row, column)
-                .is_some_and(|json| !is_blank(json) && json.parse().ok().as_ref() != default)
+            let described = described(&self.stream, fields, &column.name);
+            (described.zip(field(&deletion.row, column))).is_some_and(|(it, json)| {
+                it.is_made_up_blank && !is_blank(json) && json.parse().ok() != it.default
+            })
         };
         let is_wanted = is_doubted && !self.has_whole_rows(deletion);
         let source_key = Vec::from_iter(

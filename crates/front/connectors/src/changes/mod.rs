@@ -41,6 +41,7 @@ use self::envelopes::{Event, Object, Op, Unwrapped};
 pub use self::key_updates::Half;
 pub use self::records::Records;
 use self::schema::{Fields, Schemas};
+pub use self::values::NOT_A_DECIMAL;
 use self::values::{Reader, Writer, Written};
 use crate::origins::Step;
 use crate::precedence::SourceTime;
@@ -79,7 +80,9 @@ pub struct Change<'a> {
     pub is_insertion: bool,
     /// Whether it is a row of a snapshot before which Debezium may have skipped changes.
     pub is_of_snapshot: bool,
-    pub snapshot_end: Option<(SnapshotEnd, u32)>,
+    pub snapshot_end: Option<SnapshotEnd>,
+    /// A checksum of its source table's names, if it is dated.
+    pub source_table: Option<u32>,
     pub step: Option<Step>,
     /// Whether it adds a row to its source. `None` if its topic does not tell insertions from updates.
     pub adds_row: Option<bool>,
@@ -177,9 +180,10 @@ impl Changes {
             self.check_for_hidden_nulls(&event)
                 .map_err(with_its_effect)?;
         }
-        let step = event.step();
+        let (step, source_time) = (event.step(), event.source_time());
         Ok(Some(Change {
-            source_time: event.source_time(),
+            source_time,
+            source_table: source_time.map(|_| event.source_table()),
             is_insertion: event.op == Op::Insert && !updates_key,
             is_of_snapshot: event.is_of_snapshot(),
             snapshot_end: event.snapshot_end(),
@@ -192,8 +196,8 @@ impl Changes {
         }))
     }
 
-    /// When the source made the truncation that a message tells of, and its step.
-    pub fn place_of_truncation(raw: Raw) -> (Option<SourceTime>, Option<Step>) {
+    /// When the source made the change that a bad message tells of, and its step.
+    pub fn place_of_bad(raw: Raw) -> (Option<SourceTime>, Option<Step>) {
         let value = raw.value.and_then(|it| envelopes::unwrap(it, &[]).ok()?);
         let event = value.map(|it| Event::without_row(&it.fields));
         event.map_or((None, None), |it| (it.source_time(), it.step()))
@@ -404,6 +408,7 @@ impl Changes {
             is_insertion: false,
             is_of_snapshot: false,
             snapshot_end: None,
+            source_table: None,
             step: None,
             adds_row: Some(false),
             may_share_key: false,

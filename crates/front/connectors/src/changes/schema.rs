@@ -18,6 +18,8 @@ pub type Fields = BTreeMap<String, Field>;
 pub struct Field {
     pub written: Written,
     pub is_optional: bool,
+    /// Whether all that Debezium may make up for it is [blank](super::values::is_blank), but for its default.
+    pub is_made_up_blank: bool,
     /// What Kafka's converter writes in place of its null, unless it is told not to, or what Debezium makes up.
     pub default: Option<serde_json::Value>,
 }
@@ -119,6 +121,7 @@ impl Schema {
         Field {
             written: self.written(),
             is_optional: self.optional,
+            is_made_up_blank: self.name.is_none() || self.logical_name() == Some("Uuid"),
             default: self.default.clone(),
         }
     }

@@ -45,6 +45,7 @@ const ENDLESS: &str =
 const ROUGH_INTERVAL: &str = "is an interval that has lost its months and days; give Debezium \
     interval.handling.mode=string, or make the column a BIGINT";
 const NO_SUCH_TIME: &str = "is infinity, or another time that no column holds";
+pub const NOT_A_DECIMAL: &str = "is no decimal; make the column a DOUBLE PRECISION or a TEXT";
 const NOT_BOOLEAN: &str = "is neither 0 nor 1; make the column an INT";
 
 /// How a field is written.
@@ -136,6 +137,7 @@ impl<'s> Reader<'s> {
                 self.unit(column, json)
             }
             _ if (is_time || column.ty == Type::Date) && json.starts_with('{') => Err(STRUCTURED),
+            _ if self.is_captured_nan(column.ty, json) => Err(NOT_A_DECIMAL),
             _ if self.doubts_nulls() && has_only_nulls(json) => Err(ONLY_NULLS),
             Some(written) => Ok(written),
             None => self.without_schema(column.ty, json),
@@ -156,6 +158,14 @@ impl<'s> Reader<'s> {
     /// Whether a null may stand for something that Debezium could not send.
     pub fn doubts_nulls(self) -> bool {
         self.writer != Writer::Plain && !self.spelling.has_exact_nulls
+    }
+
+    /// Whether it is what Debezium sends under `decimal.handling.mode=string`, for a decimal column.
+    fn is_captured_nan(self, ty: Type, json: &str) -> bool {
+        let names = ["NAN", "POSITIVE_INFINITY", "NEGATIVE_INFINITY"];
+        matches!(ty, Type::Decimal { .. } | Type::Numeric)
+            && self.writer != Writer::Plain
+            && names.contains(&json.trim_matches('"'))
     }
 
     fn unit(self, column: &Column, json: &str) -> Result<Written, &'static str> {

@@ -20,7 +20,7 @@ use crate::snapshots::{self, OMITS_ROWS};
 use crate::stretch::{Finding, note_of, proof_id};
 use crate::topics::{Access, BROKER_TIMEOUT};
 
-/// How long an audit that has failed is put off, as each does while the table's reads are stopped.
+/// How long an audit that has failed is put off.
 const PAUSE_AFTER_AUDIT: Duration = Duration::from_secs(10);
 
 impl Copier {

@@ -41,8 +41,6 @@ const NEW_SNAPSHOT: &str = "Debezium has taken another snapshot; if it had lost 
     table with its source, or make it again from a snapshot in a new topic";
 const REUSED_NAME: &str = "this change is not applied again, since one of its fields may be that of an \
     earlier column of the same name; write it again, or make the table again";
-const TWO_FIELDS: &str = "this change is not applied again, as later ones may not be, since it has different \
-    values under a column's present and former names; name the right field in the option fields";
 const UPDATES_NO_ROW: &str = "the source has updated a row that it never sent, as it may again; unless its snapshot \
     was partial, it has REPLICA IDENTITY USING INDEX and the row's key has changed, so delete the old row here, \
     and give the source REPLICA IDENTITY DEFAULT";
@@ -361,24 +359,20 @@ impl Ledger {
         let is_spared = new.is_old
             && new.origin.effect == Effect::Deletion
             && old.is_some_and(|it| it.effect == Effect::SparedPut);
-        let is_misread = new.reused_slot.is_some_and(predates) || !new.twice_named.is_empty();
+        let is_misread = new.reused_slot.is_some_and(predates);
         let may_repeat = new.is_redeclared && self.has_clear_names && self.is_ordered;
         let may_retry = (new.is_redeclared || self.is_sole_writer) && self.has_clear_names;
         let may_fill = new.has_renamed_value || self.applied_slots(old) < new.slots_needed;
-        let misreading = match new.twice_named.is_empty() {
-            true => REUSED_NAME,
-            false => TWO_FIELDS,
-        };
         match verdict {
             Verdict::Repeat if is_spared => (Verdict::PassOver, None),
             Verdict::Repeat if is_misread || !may_repeat => {
-                let notice = may_repeat.then_some(misreading).or(notice);
+                let notice = may_repeat.then_some(REUSED_NAME).or(notice);
                 match may_fill {
                     true => (Verdict::Fill, notice),
                     false => (Verdict::PassOver, notice),
                 }
             }
-            Verdict::Apply if is_misread => (Verdict::PassOver, Some(misreading)),
+            Verdict::Apply if is_misread => (Verdict::PassOver, Some(REUSED_NAME)),
             Verdict::Apply if is_spared || old.is_some_and(|it| new.leaves_a_row(it)) => {
                 (Verdict::Reject(ANOTHER_ROW.into()), None)
             }

@@ -116,9 +116,13 @@ pub struct Arrival {
     pub is_insertion: bool,
     /// See [`crate::changes::Change::is_of_snapshot`].
     pub is_of_snapshot: bool,
-    pub snapshot_end: Option<(SnapshotEnd, u32)>,
+    pub snapshot_end: Option<SnapshotEnd>,
+    /// See [`crate::changes::Change::source_table`].
+    pub source_table: Option<u32>,
     /// Whether it is new, and says that the source was truncated.
     pub truncates: bool,
+    /// Whether it is new, and is rejected for a decimal that is NaN or infinite.
+    pub has_nan: bool,
     pub step: Option<Step>,
     /// Present if it is counted as one of several rows that have its key.
     pub sharer: Option<Sharer>,
@@ -277,12 +281,6 @@ impl Origin {
 
     pub fn has_row(&self) -> bool {
         matches!(self.effect, Effect::Put | Effect::SparedPut)
-    }
-
-    /// Whether it has a row, from a change that both its source and its message date before this time.
-    pub fn is_put_before(&self, millis: u64) -> bool {
-        let is_made_before = self.times.source.is_some_and(|it| it.millis < millis);
-        self.has_row() && is_made_before && self.times.millis < millis
     }
 
     /// Stands for a message, as a hash does for a key.

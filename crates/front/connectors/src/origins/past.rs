@@ -13,13 +13,16 @@ pub struct Past {
     remembered_millis: u64,
     /// If an earlier release has copied changes, the time of the first that was read again in each partition.
     recalled_from: BTreeMap<i32, u64>,
+    /// The greatest [`TopicNote::SnapshotBegan`], and up to two of the [`TopicNote::SourceTable`]s.
+    began: u64,
+    sources: BTreeSet<u32>,
     notes: BTreeMap<(TopicNote, i32), u64>,
     unsaved: BTreeMap<(TopicNote, i32), u64>,
 }
 
 impl Past {
     pub fn new(topic: u128, saved: &[Progress], remembered_millis: u64) -> Self {
-        let mut notes = BTreeMap::new();
+        let (mut notes, mut began, mut sources) = (BTreeMap::new(), 0, BTreeSet::new());
         for it in saved {
             let Producer::TopicNote(id, partition, note) = &it.producer else {
                 continue;
@@ -32,17 +35,25 @@ impl Past {
                     | TopicNote::SnapshotBegan
                     | TopicNote::SnapshotEnded
                     | TopicNote::SnapshotsSettled
-                    | TopicNote::SnapshotOf(_)
+                    | TopicNote::SnapshotFollowed
+                    | TopicNote::SourceTable(_)
                     | TopicNote::WasCompacted
             );
             if is_own && *id == topic {
                 notes.insert((**note, *partition), it.next_sequence);
+                match **note {
+                    TopicNote::SnapshotBegan => began = began.max(it.next_sequence),
+                    TopicNote::SourceTable(source) => drop(sources.insert(source)),
+                    _ => {}
+                }
             }
         }
         Self {
             topic,
             remembered_millis: remembered_millis / 2,
             recalled_from: BTreeMap::new(),
+            began,
+            sources,
             notes,
             unsaved: BTreeMap::new(),
         }
@@ -51,15 +62,21 @@ impl Past {
     /// Notes what has become of a message.
     pub fn note(&mut self, new: &Arrival, is_applied: bool, now_millis: u64) {
         let it = &new.origin;
-        if let Some((_, source)) = new.snapshot_end {
-            self.raise(TopicNote::SnapshotOf(source), it.partition, 1);
+        if let Some(source) = new.source_table.filter(|_| self.sources.len() < 2)
+            && self.sources.insert(source)
+        {
+            self.raise(TopicNote::SourceTable(source), it.partition, 1);
         }
-        match (new.snapshot_end.map(|it| it.0), it.times.source) {
+        match (new.snapshot_end, it.times.source) {
             _ if new.is_old => {}
             _ if !is_applied => self.settle_snapshots(it.partition, it.times.millis),
             (Some(SnapshotEnd::First), Some(made)) => {
                 let began = made.millis.min(it.times.millis);
                 self.raise(TopicNote::SnapshotBegan, it.partition, began);
+                self.began = self.began.max(began);
+            }
+            (None, Some(made)) if !made.is_snapshot && made.millis >= self.began => {
+                self.raise(TopicNote::SnapshotFollowed, it.partition, self.began);
             }
             (Some(SnapshotEnd::Last), Some(made)) => {
                 self.raise(TopicNote::SnapshotEnded, it.partition, made.millis);
@@ -76,21 +93,18 @@ impl Past {
         }
     }
 
-    /// When the latest [snapshot](crate::snapshots) began, if it has ended and has yet to be compared with the table.
+    /// When the latest [snapshot](crate::snapshots) began, if it is due to be compared with the table.
     pub fn unchecked_snapshot(&self) -> Option<u64> {
-        let latest = |note| self.all(note).map(|it| it.1).max();
-        let began = latest(TopicNote::SnapshotBegan);
-        let is_due = latest(TopicNote::SnapshotsSettled) < began
-            && began <= latest(TopicNote::SnapshotEnded);
-        let sources = self.notes.keys().map(|it| it.0);
-        let sources = sources.filter(|it| matches!(it, TopicNote::SnapshotOf(_)));
-        began.filter(|_| is_due && BTreeSet::from_iter(sources).len() == 1)
+        let has_reached = |note| self.all(note).any(|it| it.1 >= self.began);
+        let is_due = has_reached(TopicNote::SnapshotEnded)
+            && has_reached(TopicNote::SnapshotFollowed)
+            && !has_reached(TopicNote::SnapshotsSettled);
+        (is_due && self.began > 0 && self.sources.len() == 1).then_some(self.began)
     }
 
     /// Whether the topic has a snapshot from its first row on, and so should have each row before its updates.
     pub fn has_every_row(&self) -> bool {
-        let has = |note| self.all(note).next().is_some();
-        has(TopicNote::SnapshotBegan) && !has(TopicNote::WasCompacted)
+        self.began > 0 && self.all(TopicNote::WasCompacted).next().is_none()
     }
 
     pub fn settle_snapshots(&mut self, partition: i32, until_millis: u64) {

@@ -256,8 +256,12 @@ impl Shown for World {
         Ok(rows.take(most).map(|it| it.0.clone()).collect())
     }
 
-    fn has_put_before(&self, millis: u64) -> Result<bool> {
-        Ok(self.origins.values().any(|it| it.is_put_before(millis)))
+    fn each_key(&self, _: impl FnMut(KeyHash, Value)) -> Result<()> {
+        unreachable!("it takes no snapshot")
+    }
+
+    fn puts_before(&self, _: u64, _: usize) -> Result<Vec<Value>> {
+        unreachable!("it takes no snapshot")
     }
 
     fn hold(&mut self, _: &arrow::array::RecordBatch) -> Result<()> {

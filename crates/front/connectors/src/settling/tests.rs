@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skewproof_input::{Producer, Records, Seen, Stamp, pack_stamped};
-use skewproof_query::{Catalog, Value};
+use skewproof_query::Catalog;
 use skewproof_sql::Define;
 
 use super::*;
@@ -387,8 +387,20 @@ impl Shown for Cluster {
         Ok(rows.take(most).map(|it| it.0.clone()).collect())
     }
 
-    fn has_put_before(&self, millis: u64) -> Result<bool> {
-        Ok(self.origins.values().any(|it| it.is_put_before(millis)))
+    fn each_key(&self, mut take: impl FnMut(KeyHash, Value)) -> Result<()> {
+        for key in self.some_keys(usize::MAX)? {
+            take(KeyHash::of(&key), Value::Null);
+        }
+        Ok(())
+    }
+
+    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>> {
+        let is_older = |it: &Origin| {
+            let is_made_before = it.times.source.is_some_and(|it| it.millis < millis);
+            it.has_row() && is_made_before && it.times.millis < millis
+        };
+        let found = self.origins.iter().filter(|it| is_older(it.1));
+        Ok(found.take(most).map(|it| it.0.clone()).collect())
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

@@ -268,7 +268,7 @@ fn a_renamed_column_takes_nothing_from_an_old_field_of_its_new_name() {
         }
         assert_eq!(cluster.value(2, "w"), Some(Value::Int(7)), "{kind}");
         if kind == ORDERED {
-            assert_eq!(cluster.count_rejects("former names"), 1);
+            assert_eq!(cluster.count_rejects("former names"), 2);
             cluster.alter("SET (fields = 'memo = memo')");
             cluster.copy();
             assert_eq!(cluster.value(2, "memo"), text("other"));

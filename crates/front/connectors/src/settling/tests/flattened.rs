@@ -43,10 +43,30 @@ fn a_flattened_row_with_an_lsn_may_have_an_array_of_several_dimensions() {
 
 #[test]
 fn a_deletion_whose_key_is_made_up_spares_the_row_that_has_that_key() {
-    for (before, is_deleted) in [(8, false), (7, true), (0, true)] {
+    let (plain, zoned) = ("", r#", "name": "io.debezium.time.ZonedTime""#);
+    let cases = [
+        (Some(plain), "another", false),
+        (Some(plain), "own", true),
+        (Some(plain), "", true),
+        // Debezium makes up these values, and not the key.
+        (Some(r#", "default": "new""#), "new", true),
+        (Some(zoned), "00:00:00Z", true),
+        (None, "new", true),
+    ];
+    for (attributes, before, is_deleted) in cases {
+        let schema = attributes.map_or("null".into(), |it| {
+            let note = format!(r#"{{"field": "note", "type": "string"{it}}}"#);
+            format!(
+                r#"{{"type": "struct", "fields": [{{"field": "before", "fields": [{note}]}}]}}"#
+            )
+        });
+        let source = r#"{"connector": "postgresql"}"#;
+        let event = format!(
+            r#"{{"op": "d", "before": {{"id": 0, "note": "{before}"}}, "source": {source}}}"#
+        );
         let mut cluster = Cluster::new(ORDERED);
-        cluster.send(0, "c", r#""id": 0, "n": 7"#);
-        cluster.send(0, "d", &format!(r#""id": 0, "n": {before}"#));
+        cluster.send(0, "c", r#""id": 0, "note": "own""#);
+        cluster.write(0, format!(r#"{{"schema": {schema}, "payload": {event}}}"#));
         cluster.copy();
         assert_eq!(cluster.value(0, "id").is_none(), is_deleted, "{before}");
     }

@@ -69,20 +69,25 @@ fn a_shared_key_stops_a_table_only_if_the_newcomer_leaves_and_had_other_values()
 }
 
 #[test]
-fn a_snapshot_omits_a_row_only_if_it_has_ended_and_none_of_it_was_rejected() {
+fn a_snapshot_omits_a_row_only_if_it_has_been_followed_and_none_of_it_was_rejected() {
     let earlier = [
         (1, 1, "first", 1, 1),
         (1, 1, "true", 2, 1),
         (1, 1, "last", 3, 1),
     ];
     let (first, last) = ((50, 9, "first", 1, 1), (50, 9, "last", 3, 1));
-    let snapshots: [(&[Event], Option<bool>); 6] = [
-        (&[], Some(false)),
-        (&[first, last], Some(true)),
-        (&[first, (50, 9, "true", 2, 1), last], Some(false)),
-        (&[(9, 2, "d", 2, 1), first, last], Some(false)),
-        (&[first, (50, 9, "true", 2, 1 << 40), last], None),
-        (&[first], None),
+    let (later, deletion) = ((60, 10, "c", 4, 1), (9, 2, "d", 2, 1));
+    let snapshots: [(&[Event], Option<bool>); 9] = [
+        (&[later], Some(false)),
+        (&[first, last, later], Some(true)),
+        (&[first, (50, 9, "true", 2, 1), last, later], Some(false)),
+        (&[deletion, first, last, later], Some(false)),
+        (&[first, (50, 9, "true", 2, 1 << 40), last, later], None),
+        (&[first, later], None),
+        // After a blocking snapshot, Debezium goes on from before it, however late.
+        (&[first, last], None),
+        (&[first, last, (8, 1, "u", 1, 1)], None),
+        (&[first, last, deletion, later], Some(false)),
     ];
     for (events, omits) in snapshots {
         let mut cluster = after(ORDERED, &[&earlier, events].concat(), 2);
@@ -94,6 +99,7 @@ fn a_snapshot_omits_a_row_only_if_it_has_ended_and_none_of_it_was_rejected() {
         );
         if let Some(began) = began.filter(|_| omits == Some(true)) {
             cluster.edit(2, None);
+            (10..9000).for_each(|id| cluster.run_statement(vec![Value::Int(id)]));
             assert!(!omits_a_row(began, &cluster).unwrap());
         }
     }
@@ -120,11 +126,17 @@ const FIXED: &str = ", key_partition = 'fixed'";
 fn the_snapshots_of_shards_that_share_a_topic_prove_nothing() {
     for (second_table, omits) in [("a", true), ("b", false)] {
         let mut cluster = Cluster::new(ORDERED);
-        for (id, table) in [(1, "a"), (2, "a"), (3, second_table), (4, second_table)] {
+        let events = [
+            ("a", "c", "false"),
+            (second_table, "r", "first"),
+            (second_table, "r", "last"),
+            (second_table, "c", "false"),
+        ];
+        for (id, (table, op, mark)) in events.into_iter().enumerate() {
             cluster.now += 1;
-            let (mark, now) = (["last", "first"][id % 2], cluster.now);
+            let now = cluster.now;
             let source = format!(r#"{{"table": "{table}", "ts_ms": {now}, "snapshot": "{mark}"}}"#);
-            let event = format!(r#"{{"op": "r", "after": {{"id": {id}}}, "source": {source}}}"#);
+            let event = format!(r#"{{"op": "{op}", "after": {{"id": {id}}}, "source": {source}}}"#);
             cluster.write(0, event);
         }
         cluster.copy();
@@ -169,5 +181,29 @@ fn no_row_goes_back_while_debezium_repeats_itself() {
             assert_eq!(cluster.value(1, "n"), n.map(Value::Int), "{events:?}{kind}");
             assert_eq!(cluster.rejects, [""; 0]);
         }
+    }
+}
+
+#[test]
+fn a_nan_stops_a_table_only_while_its_source_may_have_it() {
+    let (nan, mended) = (0, 1);
+    for (sent, fetch, proofs) in [
+        (&[nan][..], 9, 1),
+        (&[nan, mended], 9, 0),
+        (&[mended, nan], 1, 0),
+    ] {
+        let mut cluster = Cluster::new(", decimals = 'digits'");
+        cluster.alter("ADD price NUMERIC");
+        for &change in sent {
+            let (price, at) = (["NAN", "1.5"][change], change + 1);
+            let source = format!(r#"{{"connector": "postgresql", "ts_ms": {at}, "lsn": {at}}}"#);
+            let row = format!(r#"{{"id": 1, "price": "{price}"}}"#);
+            cluster.write(
+                0,
+                format!(r#"{{"op": "u", "after": {row}, "source": {source}}}"#),
+            );
+        }
+        cluster.copy_by(fetch);
+        assert_eq!(cluster.proofs.len(), proofs, "{sent:?}");
     }
 }
