@@ -122,6 +122,7 @@ def test_only_a_snapshot_that_omits_a_row_stops_a_table(cluster: Cluster, kafka:
         for topic, keys in (healthy, range(10)), (lossy, range(10 - turn)):
             for row in snapshot(keys, now + 1000 * turn):
                 topic.send([row], partition=hash(row[0]) % 2, timestamp=now + 1000 * turn)
+            topic.send([event("u", 0, 2, now + 1000 * turn + 1)], timestamp=now + 1000 * turn + 1)
         if turn:
             await_stop(cluster, tables[1], "snapshot")
             cluster.sql(f"ALTER TABLE {tables[1]} RESUME")
@@ -152,3 +153,31 @@ def test_a_name_that_says_how_debeziums_field_is_read_cannot_change(cluster: Clu
     table = Changes(kafka).table(cluster, f"{COLUMNS}, __ts_ms TIMESTAMPTZ")
     with pytest.raises(psycopg.NotSupportedError, match="Debezium"):
         cluster.sql(f"ALTER TABLE {table} {action}")
+
+
+def test_no_kept_read_subscription_or_transaction_goes_on_with_a_stopped_table(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([event("c", 1, 1, 1)])
+    table = topic.table(cluster, COLUMNS, EVENTS)
+    topic.await_copied(cluster, table)
+    cluster.sql(f"CREATE TABLE {table}_copy ({COLUMNS})")
+    polls = [f"SELECT v, count(*) FROM {table} GROUP BY 1", f"SELECT * FROM {table} ORDER BY v LIMIT 3"]
+    with cluster.connect(1) as poller, cluster.connect(1) as subscriber:
+        poller.execute("SET keep_reads = 0")
+
+        def is_kept(query: str) -> bool:
+            poller.execute(query)
+            lines = [line for (line,) in poller.execute(f"EXPLAIN {query}") if line.startswith("kept ")]
+            return bool(lines) and all("(live)" in line for line in lines)
+
+        eventually(lambda: all([is_kept(it) for it in polls]))
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is stopped"):
+            with subscriber.cursor().copy(f"COPY (SUBSCRIBE (SELECT v FROM {table})) TO STDOUT") as changes:
+                changes.read_row()
+                topic.send([(None, {"op": "t", "source": {"ts_ms": 2}}), event("c", 2, 2, 3)])
+                while row := changes.read_row():
+                    assert row[-1] != "2"
+        copying = f"INSERT INTO {table}_copy SELECT * FROM {table}"
+        for query in *polls, f"SELECT v FROM {table} WHERE id = 1", copying, f"BEGIN; {polls[0]}":
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match="is stopped"):
+                poller.execute(query)
