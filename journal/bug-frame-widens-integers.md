@@ -10,7 +10,7 @@
 
 Sending the whole column as JSON, as for dictionaries of several shapes, was one line. But no path leads into that, and a measure that is sometimes 0 is common.
 
-**What is left.** `Decimal`s in one field still get one scale, so 1.5 beside 2.25 is stored as 1.50.
+`Decimal`s of several scales in one field are sent likewise, since 1.5 beside 2.25 was stored as 1.50. A path gives a decimal column their digits, and not a double. The test after the one below was seen to fail without that.
 
 **The test.** `test_an_integer_beside_a_double_in_a_frame_stays_one_and_a_path_still_leads_to_it` in [`test_unfaithful_values.py`](../tests/clients/test_unfaithful_values.py).
 

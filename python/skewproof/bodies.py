@@ -197,28 +197,32 @@ def from_pandas(frame: Any) -> Any:
     table = pyarrow.Table.from_pandas(frame, preserve_index=False)
     for name in nested:
         at, items = frame.columns.get_loc(name), [without_pandas(it, is_short=False) for it in frame[name]]
-        field = keeping_integers(table.field(at), items)
+        field = keeping_digits(table.field(at), items)
         if not field.equals(table.field(at)):
             table = table.set_column(at, field, pyarrow.array([as_field(field, it) for it in items], field.type))
     return table
 
 
-def keeping_integers(field: Any, values: list[Any]) -> Any:
-    """The field with JSON in place of each double that has integers among its values, since 1 is not 1.0 in a document."""
+def keeping_digits(field: Any, values: list[Any]) -> Any:
+    """The field with JSON in place of each type that would write a number otherwise, since 1 is not 1.0 in a document."""
     import pyarrow
 
     present = [it for it in values if it is not None]
     if pyarrow.types.is_struct(field.type):
-        return field.with_type(pyarrow.struct([keeping_integers(f, [it[f.name] for it in present]) for f in field.type]))
+        return field.with_type(pyarrow.struct([keeping_digits(f, [it[f.name] for it in present]) for f in field.type]))
     if pyarrow.types.is_list(field.type):
-        return field.with_type(pyarrow.list_(keeping_integers(field.type.value_field, [item for it in present for item in it])))
-    if pyarrow.types.is_floating(field.type) and any(isinstance(it, int) for it in present):
+        return field.with_type(pyarrow.list_(keeping_digits(field.type.value_field, [item for it in present for item in it])))
+    has_integers = pyarrow.types.is_floating(field.type) and any(isinstance(it, int) for it in present)
+    has_scales = pyarrow.types.is_decimal(field.type) and any(
+        decimal.Decimal(it).as_tuple().exponent != -field.type.scale for it in present
+    )
+    if has_integers or has_scales:
         return field.with_type(pyarrow.string()).with_metadata({"ARROW:extension:name": "arrow.json"})
     return field
 
 
 def as_field(field: Any, value: Any) -> Any:
-    """A value for a field that `keeping_integers` gave."""
+    """A value for a field that `keeping_digits` gave."""
     if isinstance(value, dict):
         return {it.name: as_field(it, value[it.name]) for it in field.type}
     if isinstance(value, list):

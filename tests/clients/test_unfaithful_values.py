@@ -121,3 +121,19 @@ def test_an_integer_beside_a_double_in_a_frame_stays_one_and_a_path_still_leads_
         ('{"l": null, "n": null}', None),
         (None, None),
     ]
+
+
+def test_decimals_in_a_frame_keep_their_own_scales(cluster: Cluster) -> None:
+    cluster.sql("""CREATE TABLE rescaled (k INT, doc JSONB, n NUMERIC(30, 2), free NUMERIC, whole BIGINT)
+        WITH (fields = 'n = doc.n, free = doc.n, whole = doc.w')""")
+    long = Decimal("12345678901234567890.25")
+    documents = [
+        {"l": [Decimal("0.5"), Decimal(3)], "n": Decimal("1.5"), "w": Decimal("7.0")},
+        {"l": [], "n": long, "w": Decimal("1E+2")},
+    ]
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("rescaled")) as producer:
+        producer.send(pd.DataFrame({"k": range(2), "doc": documents}), visible=True)
+    assert cluster.sql("SELECT doc::text, n::text, free::text, whole FROM rescaled ORDER BY k") == [
+        ('{"l": [0.5, 3], "n": 1.5, "w": 7.0}', "1.50", "1.5", 7),
+        (f'{{"l": [], "n": {long}, "w": 100}}', str(long), str(long), 100),
+    ]

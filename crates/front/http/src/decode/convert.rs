@@ -177,7 +177,7 @@ fn refuse_zero_bytes(array: &ArrayRef, column: &Column) -> Result<(), Rejection>
     Ok(())
 }
 
-fn parse_each(
+pub(super) fn parse_each(
     texts: impl Iterator<Item = Option<impl AsRef<str>>>,
     column: &Column,
 ) -> Result<ArrayRef, Rejection> {

@@ -16,6 +16,7 @@ use skewproof_columnar::is_json;
 use skewproof_query::{Column, Type, Value};
 
 use crate::Rejection;
+use crate::decode::convert::parse_each;
 use crate::decode::names::{Name, Names};
 use crate::decode::{Target, extensions};
 
@@ -35,10 +36,10 @@ pub fn flatten(target: Target, batch: &RecordBatch) -> Result<RecordBatch, Rejec
         let column = &target.stream.columns[at];
         let mismatch = |error| Rejection::mismatch(column, error).at_row(0);
         let array = match is_json && column.ty.is_number() {
-            true => numbers(&array),
-            false => flat(array, column),
+            true => numbers(&array, column)?,
+            false => flat(array, column).map_err(mismatch)?,
         };
-        Ok((&column.name, array.map_err(mismatch)?, true))
+        Ok((&column.name, array, true))
     });
     let named = Result::<Vec<_>, Rejection>::from_iter(named)?;
     RecordBatch::try_from_iter_with_nullable(named).map_err(Rejection::invalid)
@@ -176,18 +177,29 @@ fn flat(array: ArrayRef, column: &Column) -> Result<ArrayRef, String> {
     }
 }
 
-/// The Python client sends a field as JSON if it has both integers and doubles, so that a document keeps each.
-/// Large integers would be rounded, so they are refused.
-fn numbers(json: &ArrayRef) -> Result<ArrayRef, String> {
-    let texts = cast(json, &DataType::Utf8).map_err(|error| error.to_string())?;
+/// The Python client sends a field as JSON if its numbers have several forms, so that a document keeps each.
+/// A decimal takes their digits. Otherwise large integers would be rounded, so they are refused.
+fn numbers(json: &ArrayRef, column: &Column) -> Result<ArrayRef, Rejection> {
+    let texts = cast(json, &DataType::Utf8).map_err(Rejection::invalid)?;
+    let texts = (texts.as_string::<i32>().iter()).map(|it| Some(it?.trim_matches('"')));
+    match column.ty {
+        Type::Decimal { .. } => return parse_each(texts, column),
+        Type::Numeric => return Ok(Arc::new(StringArray::from_iter(texts))),
+        _ => {}
+    }
     let number = |text: &str| {
-        let double = text.trim_matches('"').parse::<f64>().ok();
-        let is_exact =
-            |double: &f64| (text.parse::<i128>()).map_or(true, |it| *double as i128 == it);
+        let double = text.parse::<f64>().ok();
+        let whole = text
+            .split_once('.')
+            .filter(|it| it.1.bytes().all(|it| it == b'0'));
+        let whole = whole.map_or(text, |it| it.0).parse::<i128>();
+        let is_exact = |double: &f64| whole.map_or(true, |it| *double as i128 == it);
         (double.filter(is_exact)).ok_or("JSON that is not a number which a double holds")
     };
-    let numbers = (texts.as_string::<i32>().iter()).map(|it| it.map(number).transpose());
-    Ok(Arc::new(numbers.collect::<Result<Float64Array, _>>()?))
+    let numbers: Result<Float64Array, _> = texts.map(|it| it.map(number).transpose()).collect();
+    Ok(Arc::new(numbers.map_err(|why| {
+        Rejection::mismatch(column, why).at_row(0)
+    })?))
 }
 
 fn hex(uuid: &[u8]) -> Option<String> {
