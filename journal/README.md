@@ -144,6 +144,9 @@ These twelve explain most of the design. Read them in this order.
 - [The origins of rows](origins-of-rows.md): why a table records the message that each row came from, and what that replaced.
 - [Merging a topic's partitions](merging-partitions.md): keys that move between partitions, and why their order is settled in the copier and not in the table.
 - [Changes that a copier cannot see](forgotten-changes.md): why `ALTER TABLE` and very late messages no longer bring back the older row of a moved key.
+- [Fences](fences.md): appending records before their names are confirmed.
+- [Cutting sooner for a commit](cuts-for-commits.md)
+- [Declaring, and stopping wrong tables](stopping-wrong-tables.md): what a topic cannot show, and what it can prove.
 
 ### Many views and users
 
@@ -192,6 +195,8 @@ These twelve explain most of the design. Read them in this order.
 - [Planned stops](planned-stops.md): handing over on SIGTERM, and health checks for every role.
 - [Clients that go around a sick gateway](hedging-clients.md): hedged batches, and subscribers that move.
 - [Stated limits of stored state, and why they remain](limits-that-remain.md)
+- [Freezing without waiting](freezing-without-waiting.md): reads of the disk that pause, and a steady pace.
+- [Restarting full workers](restarting-full-workers.md): why cells wait for their worker.
 
 ### Upgrades and operation
 
@@ -319,7 +324,6 @@ These twelve explain most of the design. Read them in this order.
 - [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
 - [Lifting a halt lost a view](bug-lift-loses-a-view.md)
 - [After a lifted halt, a new stream inherited a lost one's records](bug-lifted-halt.md)
-- [A producer's put can vanish while its table is rotated](bug-put-lost-by-rotation.md)
 - [A rolling restart of full workers rebuilt their views](bug-restart-rebuilds-views.md)
 - [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
 - [`count(DISTINCT)` by very many groups took a gateway past its limit](bug-uncounted-sets.md)
@@ -398,6 +402,8 @@ These twelve explain most of the design. Read them in this order.
 - [Readers took names from one version and rows from another](bug-names-and-rows.md)
 - [A Python subscriber moved without a snapshot](bug-python-skips-snapshot.md)
 - [Three valid inputs were refused](bug-three-needless-refusals.md)
+- [`apply` emptied a view after a renaming, and passed over an edit](bug-apply-across-folders.md)
+- [The console's lists collapsed under skew, and its counts were wrong](bug-console-under-skew.md)
 
 ### Fixed: input and writes
 
@@ -448,6 +454,7 @@ These twelve explain most of the design. Read them in this order.
 - [A file from pandas lost its index column](bug-pandas-index-lost.md)
 - [A producer of other keys failed a reload](bug-producer-starves-reload.md)
 - [A commit went on after its client had hung up](bug-unanswered-commit.md)
+- [A producer's put vanished while its table was rotated](bug-put-lost-by-rotation.md)
 
 ### Fixed: stalls and memory
 
@@ -490,6 +497,10 @@ These twelve explain most of the design. Read them in this order.
 - [A worker that took a stopping one's cell was evicted as slow](bug-receiver-taken-for-slow.md)
 - [An ordinary view had a critical view's input refused](bug-refused-for-another-view.md)
 - [Repeated loads filled a worker without bound](bug-repeated-loads.md)
+- [A record cost twice the CPU time once rows froze](bug-dependents-paid-for-freezing.md)
+- [Rising keys kept four bytes for each frozen row](bug-rising-keys.md)
+- [A slow worker was not replaced while it held two cells, or filled one](bug-slow-stand-in.md)
+- [One worker's loss ended the others, as they compared a table](bug-resync-holds-a-table.md)
 
 ### Fixed: suspension and sharing
 
@@ -551,6 +562,7 @@ These twelve explain most of the design. Read them in this order.
 - [An upgrade lost every definition after a replacement](bug-replayed-replacement.md)
 - [A cell that a recovery fell back on lost all its rows of another view](bug-returned-cell-loses-rows.md)
 - [Two tools did other than their flags said](bug-tools-and-their-flags.md)
+- [A planned stop lost a table whose checkpoint had unnoticed damage](bug-stop-trusts-unread-store.md)
 
 ### Fixed: Kafka and the log
 
@@ -615,6 +627,12 @@ These twelve explain most of the design. Read them in this order.
 - [`ALTER TABLE` lost a whole fetch of a followed table](bug-late-save-of-a-closed-reading.md)
 - [A second reading of a topic deleted, revived and overwrote rows](bug-second-readings-undo-rows.md)
 - [Three changes that a followed table judged too early](bug-undecided-changes.md)
+- [A table kept rows whose deletions compaction had dropped](bug-dropped-deletions.md)
+- [Rows went back while Debezium repeated itself](bug-rows-go-back.md)
+- [`RENAME COLUMN` filled NULLs from another field](bug-rename-fills-from-other-field.md)
+- [A stream copied a topic twice after it had ceased to be compacted](bug-once-compacted-topic.md)
+- [Guards that knew Debezium's fields by only one name](bug-debeziums-own-fields.md)
+- [In Avro and Protobuf, Debezium's stand-ins overwrote good values](bug-registered-stand-ins.md)
 
 ### Fixed: sinks, pages and samples
 
