@@ -204,3 +204,26 @@ impl ControlState {
         (behind.into_iter()).any(|(view, next)| fallback(Subject::View(view)) > Some(next))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue. See journal/bug-retracing-given-up.md.
+    #[test]
+    #[should_panic(expected = "the sink has a gap")]
+    fn a_sink_that_is_six_minutes_behind_can_still_retrace_every_version() {
+        let mut state = ControlState::default();
+        Arc::make_mut(&mut state.sinks).entry(1).or_default();
+        for version in 1..=360 {
+            state.extend_trail(&Cut {
+                version,
+                time_micros: version.cast_signed() * LONGEST_STEP_MICROS,
+                ..Cut::default()
+            });
+            let is_kept = state.footstep(1).is_some();
+            assert!(is_kept || version > 300, "it lasts five minutes");
+        }
+        assert!(state.footstep(1).is_some(), "the sink has a gap");
+    }
+}
