@@ -8,12 +8,12 @@ After `RENAME TO`, one run created a stream of the old name, and the next moved 
 The guard had guessed a renaming from the shape of one script: a stream that no file defines, and one that the script creates.
 
 A stream or a table now [records its earlier names](../crates/language/query/src/altered.rs). `apply` refuses a file that gives it up for whatever has one of them.
-For a renaming under 0.2.0, the alias in the rewritten text stands in for that record. It is missing if the view had an alias of its own.
+For a renaming under 0.2.0, the rewritten text stands in for that record: `public."new" AS alias`, where the file has another relation under that alias. [A test](../crates/language/sql/tests/stale_files.rs) was seen to fail without that.
 
 | Option | Verdict |
 |---|---|
 | Refuse every edit that gives up a trimmed stream | It needs nothing stored. But it refuses real edits, and lets a stale file empty a view whose input is still there. |
-| Take any `public.name AS alias` for a renaming | Dumps and pins have that form too, and a replacement by hand removes it. |
+| Go only by the rewritten text | Edited dumps have that form too, and a replacement by hand removes it. |
 | **Record the names** | Chosen. The guess is deleted. |
 
 ## An edit that meant the same was not deployed

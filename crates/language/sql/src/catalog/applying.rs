@@ -137,9 +137,13 @@ fn check_names(
         let Some(stream) = catalog.stream(given_up) else {
             continue;
         };
-        // The alias that a renaming leaves in a text is all that format 27 kept of a name.
-        let aliases = before.aliases.iter().filter(|(of, _)| of == given_up);
-        let mut earlier = stream.past.names.iter().chain(aliases.map(|(_, it)| it));
+        // Format 27 kept no names. But it left a mark in the text, with the alias by which the file knows the stream.
+        let marks = (before.redirected.iter())
+            .filter(|(of, _)| of == given_up && stream.past.names.is_empty());
+        let aliases = BTreeSet::from_iter(marks.map(|(_, alias)| alias));
+        let marked = (after.aliases.iter())
+            .filter(|(of, alias)| aliases.contains(alias) || aliases.contains(of));
+        let mut earlier = stream.past.names.iter().chain(marked.map(|(of, _)| of));
         if let Some(name) =
             earlier.find(|it| after.names.contains(*it) && !before.names.contains(*it))
         {

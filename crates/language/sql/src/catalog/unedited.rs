@@ -80,8 +80,10 @@ pub(super) fn likeness(
 #[derive(Default)]
 pub(super) struct Sources {
     pub names: BTreeSet<String>,
-    /// Each relation that is written as a rewriting does, with its alias.
+    /// Each relation, with its alias or else its own name.
     pub aliases: BTreeSet<(String, String)>,
+    /// Those of them that are written just as `RENAME TO` leaves them.
+    pub redirected: BTreeSet<(String, String)>,
     /// Each column's name, and whether it stands without a relation's.
     columns: BTreeSet<(String, bool)>,
     /// How many of the next expressions are a pin's.
@@ -125,8 +127,12 @@ impl ast::Visitor for Sources {
         if let ast::TableFactor::Table { name, alias, .. } = factor
             && let Ok(relation) = syntax::relation_name(name)
         {
-            let alias = alias.iter().filter(|_| name.0.len() > 1);
-            (self.aliases).extend(alias.map(|it| (relation.clone(), syntax::name(&it.name))));
+            let called = alias.as_ref().map(|it| syntax::name(&it.name));
+            let pair = (relation.clone(), called.unwrap_or_else(|| relation.clone()));
+            if alias.is_some() && name.to_string() == format!("public.{}", quoted(&relation)) {
+                self.redirected.insert(pair.clone());
+            }
+            self.aliases.insert(pair);
             self.names.insert(relation);
         } else if let Some((_, items)) = pin_of(factor) {
             self.pinned = items

@@ -1,0 +1,31 @@
+//! A file that has missed a renaming moves no view, even if the catalog is from before earlier names were kept.
+
+use std::sync::Arc;
+
+use skewproof_query::Catalog;
+use skewproof_sql::{Define, statements_for};
+
+#[test]
+fn a_renaming_of_format_27_is_known_by_the_text_that_it_left() {
+    for alias in ["", "e", "AS e"] {
+        for earlier in ["", "ALTER STREAM events ADD COLUMN note TEXT;"] {
+            let view = format!("CREATE MATERIALIZED VIEW v AS SELECT * FROM events {alias}");
+            let mut catalog = Catalog::default();
+            let script = format!(
+                "CREATE STREAM events (k INT); {view}; {earlier} ALTER STREAM events RENAME TO old;
+                 CREATE STREAM events (k INT); CREATE STREAM other (k INT)"
+            );
+            catalog.apply_all(&script).unwrap();
+            Arc::make_mut(&mut catalog.streams["old"])
+                .past
+                .names
+                .clear();
+            let needed = |file: &str| statements_for(&catalog, file, |_| true, || Ok(()));
+            let refusal = needed(&view).expect_err(&script);
+            assert!(refusal.message.contains("was called \"events\""));
+            assert!(needed(&view.replace("events", "old")).unwrap().is_empty());
+            let moved = "CREATE MATERIALIZED VIEW v AS SELECT * FROM other";
+            assert_eq!(needed(moved).unwrap().len(), 1);
+        }
+    }
+}
