@@ -9,6 +9,7 @@ The guard had guessed a renaming from the shape of one script: a stream that no 
 
 A stream or a table now [records its earlier names](../crates/language/query/src/altered.rs). `apply` refuses a file that gives it up for whatever has one of them.
 For a renaming under 0.2.0, the rewritten text stands in for that record: `public."new" AS alias`, where the file has another relation under that alias. [A test](../crates/language/sql/tests/stale_files.rs) was seen to fail without that.
+At first a `WITH` query of the old name, as in dbt's style, passed for the new stream and hid the renaming. Another tester (a model) found that, and the second test there was seen to fail on it.
 
 | Option | Verdict |
 |---|---|

@@ -29,3 +29,19 @@ fn a_renaming_of_format_27_is_known_by_the_text_that_it_left() {
         }
     }
 }
+
+#[test]
+fn a_with_query_that_has_the_old_name_hides_no_renaming() {
+    let view = "CREATE MATERIALIZED VIEW v AS
+        WITH orders AS (SELECT n FROM orders WHERE n > 0) SELECT count(*) FROM orders";
+    let stream = "CREATE STREAM orders (n INT)";
+    let mut catalog = Catalog::default();
+    let script = format!("{stream}; {view}; ALTER STREAM orders RENAME TO sales; {stream}");
+    catalog.apply_all(&script).unwrap();
+    let needed = |file: &str| statements_for(&catalog, file, |_| true, || Ok(()));
+    let refusal = needed(view).expect_err("the file is stale");
+    assert!(refusal.message.contains("was called \"orders\""));
+    let mended = view.replacen("FROM orders", "FROM sales", 1);
+    assert!(needed(&mended).unwrap().is_empty());
+    assert_eq!(needed(&mended.replace("> 0", "> 1")).unwrap().len(), 1);
+}

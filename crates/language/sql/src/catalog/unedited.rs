@@ -86,6 +86,7 @@ pub(super) struct Sources {
     pub redirected: BTreeSet<(String, String)>,
     /// Each column's name, and whether it stands without a relation's.
     columns: BTreeSet<(String, bool)>,
+    with_queries: BTreeSet<String>,
     /// How many of the next expressions are a pin's.
     pinned: usize,
 }
@@ -93,7 +94,14 @@ pub(super) struct Sources {
 impl Sources {
     pub fn of(query: &ast::Query) -> Self {
         let mut sources = Self::default();
-        let ControlFlow::Continue(()) = walk::nodes(&written_out(query), &mut sources);
+        let query = written_out(query);
+        let ControlFlow::Continue(()) = walk::nodes(&query, &mut sources);
+        // A rewriting knows where such a name means a relation after all.
+        for name in &sources.with_queries {
+            if !redirect(&mut query.clone(), name, &format!("{name}_"), None) {
+                sources.names.remove(name);
+            }
+        }
         sources
     }
 }
@@ -122,6 +130,12 @@ fn pin_of(factor: &ast::TableFactor) -> Option<(String, Vec<(String, &ast::Expr)
 
 impl ast::Visitor for Sources {
     type Break = std::convert::Infallible;
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<Self::Break> {
+        let named = query.with.iter().flat_map(|it| &it.cte_tables);
+        (self.with_queries).extend(named.map(|it| syntax::name(&it.alias.name)));
+        ControlFlow::Continue(())
+    }
 
     fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<Self::Break> {
         if let ast::TableFactor::Table { name, alias, .. } = factor
