@@ -643,6 +643,7 @@ These twelve explain most of the design. Read them in this order.
 - [Sinks gave up versions that could have been retraced](bug-retracing-given-up.md)
 - [A new sink announced rows that its own commit had deleted](bug-sink-saw-half-a-commit.md)
 - [A gateway that woke made its sinks lose and repeat changes](bug-woken-gateway-and-its-sinks.md)
+- [A new sink's first rows could be dated a version late](bug-first-rows-dated-late.md)
 
 ### Fixed: security and quotas
 

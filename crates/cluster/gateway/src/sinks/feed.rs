@@ -68,6 +68,8 @@ struct Stretch {
     steps: VecDeque<(Version, Arc<Step>)>,
     /// The first version that its cursor has not covered.
     next: Version,
+    /// The view has had the rows of the stretch's first version since this one, which is therefore their date.
+    unchanged_since: Version,
 }
 
 /// The writing end of one stretch. It stops once the feed has been dropped.
@@ -106,10 +108,11 @@ impl Step {
 
 impl State {
     fn add_stretch(&mut self, next: Version) {
-        let steps = VecDeque::new();
-        self.stretches
-            .entry(next)
-            .or_insert(Stretch { steps, next });
+        self.stretches.entry(next).or_insert(Stretch {
+            steps: VecDeque::new(),
+            next,
+            unchanged_since: next,
+        });
     }
 
     /// Drops the stretches that are complete and saved, and returns the first that is left.
@@ -204,6 +207,18 @@ impl Cursor {
         }
     }
 
+    /// Ends it, since the view's rows are the same from `since` to the first version of the next cursor.
+    pub fn leave_to_next(&mut self, since: Version) {
+        let end = self.last + 1;
+        self.update(|state, _| {
+            let next = state.stretches.get_mut(&end)?;
+            next.unchanged_since = since;
+            (next.steps.iter_mut().take_while(|it| it.0 == end)).for_each(|it| it.0 = since);
+            Some(())
+        });
+        self.advance(self.last, None);
+    }
+
     /// Notes that rows are left out at `version`, which it has yet to cover. Those before it have no changes.
     pub fn note(&mut self, version: Version, why: Step) {
         self.push(Some((version, why)), version.saturating_sub(1));
@@ -217,7 +232,10 @@ impl Cursor {
             if step.is_some() || self.next > self.last {
                 news.notify_one();
             }
-            let (version, step) = step?;
+            let (mut version, step) = step?;
+            if version == self.stretch {
+                version = stretch.unchanged_since;
+            }
             state.bytes += step.bytes();
             if step.is_whole() {
                 state.view_bytes = step.bytes();

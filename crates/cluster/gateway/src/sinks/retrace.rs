@@ -94,7 +94,8 @@ impl Sinks {
                 } else if end <= cursor.source.until
                     && !(cursor.next..=end).any(|it| rounds.may_change(&state, it))
                 {
-                    cursor.advance(cursor.last, None);
+                    let since = rounds.next_taken(&state, cursor.next);
+                    cursor.leave_to_next(since.map_or(end, |it| it.min(end)));
                 } else {
                     rounds.add(cursor);
                 }
