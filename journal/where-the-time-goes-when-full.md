@@ -47,3 +47,7 @@ In the stall, [a scan's reads](full-memory-top-n.md) block them. The log's trip 
 | The join | 3.8M copies of records | 2.0 | 0.8 |
 
 Opening the 400 subscriptions again took 1,808 ms at 214 s. A successor of the overall top 50 never opened. Reading all 10 GB of rows once on 32 cores would take about 0.3 s, and the 2 GB of segments from the disk 2 s.
+
+## On separate machines, with Kafka
+
+**The question:** is the p99 of `task_peaks` half of 0.2.0's there, young and full? One host has no network, and its brokers share a disk. The smallest cluster that has carried this feed is [that of earlier runs](machines-and-kafka.md#the-machines), with about 100 cores.
