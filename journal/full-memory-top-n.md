@@ -38,7 +38,9 @@ So there are four links, and each alone would be survived.
    That this is what released the version is inferred: the workers log nothing about it, and no cell was replaced.
 4. **A lost version restarts every scan in every cell**, with a stale threshold. A scan takes longer than the 14 to 18 s between losses.
 
-## What to change, untried
+## What to change
+
+These were the guesses then. [Another page](searches-that-go-on.md) says what was built.
 
 | Link | Change |
 |---|---|

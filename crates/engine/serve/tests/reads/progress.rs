@@ -121,13 +121,14 @@ fn a_tally_becomes_finer_and_coarser_in_one_search_that_misses_no_version() {
 #[test]
 fn a_tally_that_proves_costly_is_opened_apart_before_its_readers_go_there() {
     let mut world = world(|i| if i < 20 { 1000 } else { 1 });
-    with_pages_of(&mut world, 40_000);
+    with_pages_of(&mut world, 4000);
     let mut top = world.subscribe(TOP);
     world.publish();
     // So many are too close to the leaders for any tally, or any margin.
     world.insert("a", (10..6000).map(|k| record(k, 0, 0, 1998)).collect());
     world.publish();
     hurry(&mut world);
+    let mut versions_apart = 0;
     for version in 0.. {
         assert!(version < 200, "it never leaves");
         world.change_lanes();
@@ -135,7 +136,8 @@ fn a_tally_that_proves_costly_is_opened_apart_before_its_readers_go_there() {
         world.advance_apart().expect("no faults");
         top.read();
         assert!(top.version + 1 >= world.grid.version());
-        if world.standing.is_idle() {
+        versions_apart += usize::from(world.standing.is_idle());
+        if versions_apart == 3 {
             break;
         }
     }
