@@ -46,7 +46,7 @@ A finer tally still needs a scan, since the parts between the two floors have ne
 | A successor in a lane of its own | On paper. It doubles the pass over changes, builds a second mirror, and scans under a stale threshold. It stays only for a tally that must change lanes, or that replaces streaming. |
 | Keep the floor, and only tighten the ceilings | On paper. It needs no scan, but the floor is half of the slack, so most false suspects would stay. |
 | **Refine in place** | The cells become stricter first, so the old bar holds throughout, and the threshold goes on tightening. |
-| Always mirror the crowd at the coarsest precision | Built, and the second run above. An old hot job's 150,000 groups became false suspects within 35 s, in which seconds had a p99 of 0.4 to 1.1 s. So the coarsest tally now takes few newcomers. |
+| Always mirror the crowd at the coarsest precision | Built, and the second run above. An old hot job's 150,000 groups became false suspects within 35 s, in which seconds had a p99 of 0.4 to 1.1 s, though workers also waited for the disk. So the coarsest tally now takes few newcomers. |
 | Bounds on the sides for each block | On paper. Busy machines have 1.3% of the rows, so nearly every block of 256 has one. They would have to be read apart, by an index. |
 
 ## A lost version
@@ -72,7 +72,7 @@ We rejected on paper following the nominees of the first 90% of cells while the 
 ## What stands in the way
 
 - **Reads take over half of the workers' time**, and applying versions a quarter. Each of five lanes passes over every change, and a row that freezes is two changes.
-- **A cell that moves many rows at once holds its thread for 60 to 185 ms.** Four fifths of such stretches were reads, mostly prefiltering frozen rows. In the fifth minute all cells had applied a version after 49 ms at the p90, and a lane with only one panel had published it after 88.
+- **A worker's thread is now and then busy for 60 to 185 ms on end.** Four fifths of such stretches were reads, mostly prefiltering, with many frozen and vanished rows. So it is probably a cell that moves many rows at once. In the fifth minute all cells had applied a version after 49 ms at the p90, and a lane with only one panel had published it after 88.
 - **A new top-N by a count reads every frozen row**, once for a threshold and once for each precision that it tries. In the model that took 33 to 40 s of the cells' time for 255 s of the feed, and it grows with the view.
 - **`count(*)` over frozen groups that span cells** took 764 s of the cells' time in the same model, and read 18 million blocks. Each pass for half a million parts reads the whole view again. We did not change that.
 - Nothing was done about the cost for each cell of a round, which a thousand workers show.
