@@ -17,10 +17,10 @@ A full worker then gave up its version, which restarted every scan in every cell
 | Frozen slices are opened a page at a time. | `many_frozen_slices_are_opened_over_several_versions` | One request opens them all |
 | The rounds that complete a large search go on at later versions. | `a_selection_that_is_slow_to_open_does_not_keep_its_version_for_all_its_rounds` | It keeps one version for more than four rounds |
 | Only a cell that has lost a version, or its watches, is scanned again. | `a_cell_that_loses_a_version_restarts_no_scan_in_the_others`, `a_cell_that_has_lost_its_watches_is_the_only_one_to_be_scanned` | Both find every cell read again |
-| Only the worker that cannot afford a subscription's version lets it go. | `a_subscription_keeps_its_version_unless_this_worker_is_the_one_that_cannot_afford_it` | Not run |
+| Only the worker that cannot afford a subscription's version lets it go. | `a_subscription_keeps_its_version_unless_this_worker_is_the_one_that_cannot_afford_it` | The cell lets the version go |
 | A scan follows the leaders, and tightens its threshold as it goes. | `a_scan_does_not_keep_a_threshold_that_the_leaders_have_left_behind` | Cells announce nearly every part |
 
-Each was run with only its own rule switched off, unless the table says otherwise. They are in [`progress.rs`](../crates/engine/serve/tests/reads/progress.rs), [`frozen.rs`](../crates/engine/serve/tests/reads/frozen.rs) and [`hosted.rs`](../crates/cluster/worker/src/hosted.rs).
+Each was run with only its own rule switched off. They are in [`progress.rs`](../crates/engine/serve/tests/reads/progress.rs), [`frozen.rs`](../crates/engine/serve/tests/reads/frozen.rs) and [`hosted.rs`](../crates/cluster/worker/src/hosted.rs).
 `a_top_n_stays_exact_whatever_happens_while_its_precision_changes` checks every version while groups rise, fall, freeze and lose their cells.
 
 **The cost.** Requests and reports each gain a field, so gateways and workers must be upgraded together, as this release needs anyway. Nothing stored has changed.
