@@ -8,6 +8,6 @@
 
 **Fix.** A segment knows its last key in each order, and a table the last of those. A key beyond it needs no lookup at all. The stored format is the same: a segment from a checkpoint learns its last key when its last block is first searched.
 
-**Test.** `keys_that_only_rise_read_no_block_and_keep_under_a_byte_for_each_frozen_row`, in the join's `model/frozen.rs`.
+**Test.** `keys_that_only_rise_read_no_block_and_keep_under_a_byte_for_each_frozen_row`, in the join's `model/frozen.rs`. It was seen to fail without the fix. The tester's script now gets all its 14 million rows in.
 
 **Cost.** One comparison for each key that is not hot.

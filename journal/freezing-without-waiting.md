@@ -7,10 +7,12 @@
 
 | Build | p99, ms | Worst second, ms | Last cell applied in minutes 3, 4 and 5: p99, ms | Threads blocked on the disk | Refused |
 |---|---|---|---|---|---|
-| cc3e2ce2 | 43,263 | 53,247 | 135, 132, 1,986 | up to 7.5 of 40 | |
+| cc3e2ce2 | 43,263 | 53,247 | 135, 132, 1,986 | 4.5 of 40 in minute 5 | |
 | With the disk, the pace and the last key, below. Searches unchanged, 315 s | 445 | 923 | 116, 121, 69 | none | 0 |
+| With all of this page, and the new searches. 330 s | 523 | 1,079 | 91, 136, 91 | | 0 |
 
-There was no time to run those three apart. Each row is one run.
+There was no time to run those three apart. Each row is one run, on a seed of its own, with `perf` running for part of it. **The aim of 250 ms is missed by about half.**
+When full, the last cell has applied a version after a median of 35 ms, against 25 with room. The rounds of reads then end at 71 ms, against 38, and at 156 in one version of ten.
 
 ## The disk
 
@@ -33,12 +35,13 @@ A disk that hangs used to silence its worker. Now a read that takes 5 s counts a
 **What still blocks**, on a miss: the estimate of a repartition, from a few blocks, a resync's first pages, and the end of a table's history before an export. So do all reads on a file system without `RWF_NOWAIT`.
 Writes, syncs and the freeing of segments were on other threads already. The full-size runs had their segments in the cache, so they say nothing of the speed of misses.
 
-**Tests.** `waiting.rs` reads from a disk that panics if it is waited for, and from one that hangs. `loan.rs` pauses a scan at every block. The simulator's disks now miss one read in eight.
+**Tests.** `waiting.rs` reads from a disk that panics if it is waited for, and from one that hangs. `loan.rs` pauses a scan at every block. Each was seen to fail without its part of the fix. The simulator's disks now miss one read in eight.
 
 ## The pace
 
 A round did at least 4,096 units in each version, whatever the growth. The main job needs about 500. So a cell did half a minute's freezing in two seconds, and its readers were shown all those rows twice meanwhile.
 The least effort now depends on how full the cell is: 210 units when a round begins, 4,096 at its allowance, and 30,000 just before a task must wait. In a model at a tenth of the feed, no cell passed 0.95 of its allowance.
+`a_steady_feed_freezes_a_few_rows_at_each_version_and_stays_within_its_allowance` fails at the old pace. It also showed that memory grows in jumps, so the effort for growth is spread over 16 versions.
 
 Freezing as background work between versions was not built. It would be as much of a wave for readers, and a cell in the middle of a task can miss the snapshot for an export.
 
@@ -52,8 +55,18 @@ From `perf` with call graphs in minute 5 of the second run above, when workers u
 |---|---|---|---|---|
 | Freezing | 540,000 rows, or 35 MB packed into 8 | 0.45 | 0.8 µs a row, 13 ms a MB | 0.1 µs a row: two sorts and three passes |
 | Finding that a key is not frozen, and thawing those that are | about 540,000 new rows | 0.38 | 0.7 µs a row | 0.03 µs: three overlapped cache misses |
-| Measuring cells | 200 cells, about 40 times each | 0.27 | | nothing |
+| Measuring cells | | 0.27 | | nothing |
 | Checkpoints, on workers' threads and their own | what has changed, and those 8 MB | 0.23 and 0.26 | | 0.1 cores |
 | Searches, of hot and frozen rows | | 6.1 | | |
 
 **A wrong guess:** that freezing itself is the cost of a full worker. It is 4%. Subscriptions take 58%, and fill the longest stretches on a thread.
+Sizes are since found in one pass, searches of the directories allocate less, and a block finds a row's run without a search. None of those was measured by itself. Checkpoints are unchanged.
+
+## A range without a limit
+
+    benchmarks/stages.py --sample-above 0 --check-rows 1000 --shift-every 30 --feed lifecycle --view both \
+        --workers 10 --worker-threads 20 --tables --range 2m --seconds 70
+
+Nothing freezes here, and nothing was changed for it. One exact run of the second build had a p99 of 2,111 ms, against an aim of 300. That is the overall top 50 of `task_peaks`, whose worst seconds follow steps. The other dashboards had 850 to 900.
+It used 16.5 cores, and 6.4 worker threads were on average queued for one. The profile is flat: expiry's own functions are 2% of workers' time, and no thread ran for more than 111 ms on end.
+So preparing steps ahead would gain little. The cost of the versions and of the reads must fall first.
