@@ -14,6 +14,9 @@
 There was no time to run those three apart. Each row is one run, on a seed of its own, with `perf` running for part of it. **The aim of 250 ms is missed by about half.**
 When full, the last cell has applied a version after a median of 35 ms, against 25 with room. The rounds of reads then end at 71 ms, against 38, and at 156 in one version of ten.
 
+With 20 workers of 400 MiB, one exact run of b4ab6cb2 had a p99 of 975 ms, and refused nothing. Most of its full seconds had 80 to 200 ms. Two spells set the p99: 2.3 s at the move at 210 s, when versions paused for 1.1 s,
+and 1.3 s in its last six seconds. Neither has been traced.
+
 ## The disk
 
 A segment was dropped from the kernel's cache as soon as it was written, and the whole file again after each 64 MiB of reads. No page said why. Yet its rows are read back at once, to enter it, and then by every subscription and by the next checkpoint.
@@ -68,5 +71,5 @@ Sizes are since found in one pass, searches of the directories allocate less, an
         --workers 10 --worker-threads 20 --tables --range 2m --seconds 70
 
 Nothing freezes here, and nothing was changed for it. One exact run of the second build had a p99 of 2,111 ms, against an aim of 300. That is the overall top 50 of `task_peaks`, whose worst seconds follow steps. The other dashboards had 850 to 900.
-It used 16.5 cores, and 6.4 worker threads were on average queued for one. The profile is flat: expiry's own functions are 2% of workers' time, and no thread ran for more than 111 ms on end.
+It used 16.5 cores, and 6.4 worker threads were on average queued for one. The profile is flat: expiry's own functions are 2% of workers' time.
 So preparing steps ahead would gain little. The cost of the versions and of the reads must fall first.
