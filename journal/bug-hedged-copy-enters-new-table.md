@@ -19,7 +19,7 @@ And with several gateways, or a pause of under a second, a batch could still be 
 So batches now [name their relation](fences.md#copies-of-a-batch) after all.
 
 **What is left.** A batch that names no relation has only the first fix. Those are the batches of programs that speak HTTP themselves and leave `relation` out, and those that a producer sends before its first answer.
-Once the old relation has been dropped, only its router's memory has its numbers, for the last 32 such relations. If that router is lost just then, a batch that is sent again enters the new one.
+Once the old relation has been dropped, only its router's memory has its numbers, for the last 32 such relations. If that router is lost just then, or the relation was dropped without a rename, a batch that is sent again enters the new one.
 
 **The test.** [`test_hedged_copies.py`](../tests/ingest/test_hedged_copies.py), which fails on 7deaab8c, and [`test_rotation.py`](../tests/ingest/test_rotation.py). Its tests of `relation`, and that of the stream that a gateway has not met, were seen to fail without their fixes.
 

@@ -15,6 +15,8 @@ HEDGE_SECONDS = 0.25
 LONGEST_HEDGE_SECONDS = 16.0
 # After a 429, which asks for a pause anyway, the other attempts get this long to say that they saved nothing either.
 REFUSAL_SECONDS = 1.0
+# This status speaks for every copy of a request: none is saved, or ever will be.
+PASSED_ON = 409
 
 Answer = tuple[http.client.HTTPResponse, bytes]
 
@@ -76,11 +78,11 @@ class Hedger:
                         attempts.append(Attempt(line, exchange, ended))
                         attempts[-1].start()
                     continue
-                if attempt is attempts[0] or attempt.status == 200:
+                if attempt is attempts[0] or attempt.status in (200, PASSED_ON):
                     winner = attempt
             took = time.monotonic() - winner.began - delay
             # A rejected batch may be dropped only if every copy is known to have been turned away.
-            if winner.status and not winner.is_in_doubt:
+            if winner.status not in (None, PASSED_ON) and not winner.is_in_doubt:
                 for attempt in attempts:
                     attempt.join(REFUSAL_SECONDS if winner.status == 429 else None)
         finally:

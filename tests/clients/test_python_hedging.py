@@ -43,6 +43,18 @@ def test_a_batch_that_two_paused_gateways_hold_is_saved_by_a_third_and_counts_on
     assert cluster.sql(TOTAL) == [(13,)]
 
 
+def test_a_paused_gateway_does_not_hold_up_the_first_batch_after_a_rotation(cluster: Cluster) -> None:
+    with closing(skewproof.Client(cluster.http_urls).producer("s")) as producer:
+        producer.send([{"k": 0}])
+        cluster.sql("ALTER STREAM s RENAME TO old; CREATE STREAM s (k INT)")
+        cluster.kill("gateway-0", signal.SIGSTOP)
+        try:
+            producer.send([{"k": 1}], visible=True)
+        finally:
+            cluster.kill("gateway-0", signal.SIGCONT)
+    assert cluster.sql("SELECT k FROM s", gateway=1) == [(1,)]
+
+
 def test_a_batch_that_every_gateway_rejects_is_dropped_though_it_was_hedged(
     cluster: Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

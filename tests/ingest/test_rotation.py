@@ -33,10 +33,10 @@ def connect(cluster: Cluster) -> HTTPConnection:
     return HTTPConnection(urlsplit(cluster.http_urls[1]).netloc, timeout=PATIENCE)
 
 
-def post(cluster: Cluster, stream: str, n: int, query: str = "") -> tuple[int, int, dict[str, Any]]:
+def post(cluster: Cluster, stream: str, n: int, query: str = "", producer: str = "p") -> tuple[int, int, dict[str, Any]]:
     """Sends the record with the number `n`. Returns the status, the relation that the answer names, and its body."""
     with closing(connect(cluster)) as connection:
-        path = f"/v1/streams/{stream}/records?producer=p&sequence={n}&wait=visible{query}"
+        path = f"/v1/streams/{stream}/records?producer={producer}&sequence={n}&wait=visible{query}"
         connection.request("POST", path, ndjson([{"n": n}]), {"Content-Type": NDJSON})
         answer = connection.getresponse()
         said = json.load(answer)
@@ -119,6 +119,50 @@ def test_a_batch_that_names_its_relation_enters_no_other(cluster: Cluster) -> No
     assert post(cluster, "named", 1, f"&relation={old}")[:2] == (409, new)
     assert post(cluster, "named", 1, f"&relation={new}")[:2] == (200, new)
     assert cluster.sql(BOTH.format("named")) == [("old", 0), ("new", 1)]
+
+
+def test_a_late_copy_stays_out_of_a_stream_that_has_got_its_name_back(cluster: Cluster) -> None:
+    swap = "ALTER STREAM back RENAME TO x; ALTER STREAM back_old RENAME TO back; ALTER STREAM x RENAME TO back_old"
+    cluster.sql("CREATE STREAM back (n INT); CREATE STREAM back_old (n INT)")
+    _, first, _ = post(cluster, "back", 0)
+    cluster.sql(swap)
+    _, second, _ = post(cluster, "back", 1, f"&relation={first}")
+    post(cluster, "back", 1, f"&relation={second}")
+    cluster.sql(swap)
+    assert post(cluster, "back", 1, f"&relation={first}")[0] == 409
+    assert cluster.sql(BOTH.format("back")) == [("new", 0), ("old", 1)]
+
+
+def test_a_record_that_was_copied_before_a_drop_is_not_saved_again(
+    cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor
+) -> None:
+    cluster.sql("CREATE TABLE rebuilt (n INT)")
+    catch_up(cluster)
+    with relay.holding(b"Marker"):
+        posting = pool.submit(cluster.post, "rebuilt", "p", 0, ndjson([{"n": 1}]), gateway=1)
+        cluster.await_rows("SELECT n FROM rebuilt", [(1,)])
+        cluster.sql("CREATE TABLE copied (n INT); INSERT INTO copied SELECT n FROM rebuilt")
+        cluster.sql("DROP TABLE rebuilt; ALTER TABLE copied RENAME TO rebuilt")
+    # On a slow host the marker is given up.
+    assert posting.result()[0] in (200, 503)
+    post(cluster, "rebuilt", 2)
+    assert cluster.sql("SELECT n FROM rebuilt ORDER BY n") == [(1,), (2,)]
+
+
+def test_a_late_append_to_a_forgotten_table_is_not_called_saved(cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor) -> None:
+    create = "CREATE TABLE forgotten (n INT PRIMARY KEY)"
+    cluster.sql(create)
+    _, old, _ = post(cluster, "forgotten", 0)
+    with relay.holding(b"latecomer"):
+        posting = pool.submit(post, cluster, "forgotten", 1, f"&relation={old}", "latecomer")
+        assert relay.is_holding.wait(PATIENCE)
+        cluster.sql(f"ALTER TABLE forgotten RENAME TO forgotten_old; {create}")
+        cluster.sql("DROP TABLE forgotten_old")
+        # Routers forget a dropped table within two versions.
+        for n in range(2, 5):
+            cluster.sql(f"INSERT INTO forgotten VALUES ({n})")
+    # On a slow host the append is given up.
+    assert posting.result()[0] in (409, 503)
 
 
 def test_a_rotated_table_answers_for_its_numbers_after_it_is_dropped(cluster: Cluster) -> None:

@@ -110,7 +110,7 @@ impl ControlState {
         (definitions.into_iter()).try_for_each(|it| next.change_catalog(it))?;
         next.review_sinks();
         if !self.catalog.streams.ptr_eq(&next.catalog.streams) {
-            (next.fences).note_left(&self.catalog, &next.catalog, next.catalog_epoch);
+            (next.fences).note_left(self, &next.catalog, next.catalog_epoch);
         }
         let is_sound = next.sharing.is_sound(&next.layout) && next.layout.is_sound(&self.layout);
         is_sound.then_some(next).ok_or_else(inconsistent)

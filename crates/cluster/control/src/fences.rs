@@ -17,7 +17,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use skewproof_query::{Catalog, Stream};
 
-/// How many fences, and how many names that streams have left, are remembered.
+use crate::ControlState;
+
+/// How many fences, names that streams have left, and dropped streams are remembered.
 const KEPT: usize = 256;
 
 /// The fences that have been announced.
@@ -28,6 +30,9 @@ pub struct Fences {
     recent: Arc<VecDeque<(u64, u64)>>,
     /// The names that streams have left, oldest first, each after the catalog's new epoch and the stream's id.
     left: Arc<VecDeque<(u64, u64, String)>>,
+    /// The ids of the streams that have been dropped, oldest first, each with the offsets of the newest cut then.
+    #[serde(default)]
+    dropped: Arc<VecDeque<(u64, Vec<u64>)>>,
 }
 
 impl Fences {
@@ -55,12 +60,23 @@ impl Fences {
         own.next_back().is_some_and(|it| it.2 != name) && own.any(|it| it.2 == name)
     }
 
+    /// How many entries of a partition could be read when the stream with this id was dropped, if that is known.
+    pub fn readable_at_drop(&self, stream: u64, partition: u32) -> Option<u64> {
+        let (_, offsets) = self.dropped.iter().find(|it| it.0 == stream)?;
+        offsets.get(partition as usize).copied()
+    }
+
     /// Notes the names that streams have left on the way to `after`, which has this epoch.
-    pub(crate) fn note_left(&mut self, before: &Catalog, after: &Catalog, catalog_epoch: u64) {
-        for old in before.streams() {
+    pub(crate) fn note_left(&mut self, before: &ControlState, after: &Catalog, catalog_epoch: u64) {
+        for old in before.catalog.streams() {
             if after.stream(&old.name).is_none_or(|it| it.id != old.id) {
                 let left = (catalog_epoch, old.id, old.name.clone());
                 crate::state::push_bounded(&mut self.left, left, KEPT);
+                if after.streams().all(|it| it.id != old.id) {
+                    let positions = before.cuts.back().into_iter().flat_map(|it| &it.positions);
+                    let dropped = (old.id, positions.map(|it| it.offset).collect());
+                    crate::state::push_bounded(&mut self.dropped, dropped, KEPT);
+                }
             }
         }
     }

@@ -161,24 +161,26 @@ impl Client {
         state: &ControlState,
         deadline: Instant,
     ) -> Result<bool, Refusal> {
-        let is_in = |catalog: &Catalog| catalog.streams().any(|it| it.id == stream);
-        if !state.fences.may_stop(stream, epoch) {
-            return Ok(is_in(&state.catalog));
-        }
-        let discarded = timeout_at(deadline, Box::pin(self.duplicates(receipt))).await;
-        let verdict = (discarded.ok().and_then(Result::ok)).map(Verdict::from_discards);
-        match verdict {
-            Some(Some(Verdict::Behind)) => Ok(false),
-            // A router forgets the fences of a stream that has been dropped.
-            Some(None)
-                if is_in(&state.catalog) && is_in(&*self.names_since(Instant::now()).await?) =>
-            {
-                Ok(true)
+        let in_doubt =
+            || Refusal::Unknown("the stream was renamed, altered or dropped meanwhile".into());
+        let mut later = None;
+        if state.fences.may_stop(stream, epoch) {
+            let discarded = timeout_at(deadline, Box::pin(self.duplicates(receipt))).await;
+            match (discarded.ok().and_then(Result::ok)).map(Verdict::from_discards) {
+                Some(Some(Verdict::Behind)) => return Ok(false),
+                // The stream may have been dropped by now, and a router then forgets its fence.
+                Some(None) => later = Some(self.state_since(Instant::now()).await?),
+                _ => return Err(in_doubt()),
             }
-            _ => Err(Refusal::Unknown(
-                "the stream was renamed or altered meanwhile".into(),
-            )),
         }
+        let state = later.as_deref().unwrap_or(state);
+        if state.catalog.streams().any(|it| it.id == stream) {
+            return Ok(true);
+        }
+        // Records of a dropped stream have entered exactly if somebody could have read them.
+        let readable = state.fences.readable_at_drop(stream, receipt.partition);
+        let (offset, readable) = receipt.offset.zip(readable).ok_or_else(in_doubt)?;
+        Ok(offset < readable)
     }
 
     /// The streams, with every change that had been committed by `since`. It waits for no definition.

@@ -176,7 +176,7 @@ impl Intake {
                 numbers,
             } => {
                 let count = numbers.end.saturating_sub(numbers.start);
-                let mut filters = reader(partition, read)?.filters();
+                let mut filters = reader(partition, read)?.filters_for(stream);
                 let are_held = filters.any(|it| it.holds(stream, &producer, numbers.clone()));
                 Some(count * u64::from(are_held))
             }

@@ -148,9 +148,11 @@ impl PartitionReader {
         self.uncut.back().map_or(&self.closed, |entry| &entry.after)
     }
 
-    /// The duplicate filter after all that has been read, and what is remembered of dropped streams.
-    pub fn filters(&self) -> impl Iterator<Item = &Seen> {
-        std::iter::once(&self.newest().seen).chain(&self.rotated)
+    /// The duplicate filters that show what has entered a renamed stream. Once its fence has been forgotten, the
+    /// newest one also takes in late records, which nobody will read.
+    pub fn filters_for(&self, stream: u64) -> impl Iterator<Item = &Seen> {
+        let fenced = Some(self.newest()).filter(|it| it.claims.has_fence(stream));
+        fenced.map(|it| &it.seen).into_iter().chain(&self.rotated)
     }
 
     pub fn last_records(&self) -> impl Iterator<Item = skewproof_net::LastRecords> {

@@ -34,7 +34,7 @@ use skewproof_security::{Action, User, Users};
 use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use self::binding::Binding;
+use self::binding::{Binding, relation_of};
 use self::names::Awake;
 use crate::body::Bodies;
 use crate::decode::too_many_records;
@@ -224,7 +224,10 @@ impl Ingest {
                 upserts: !is_real && stream.table.as_ref().is_some_and(|it| !it.key.is_empty()),
             };
             let affinity = HeaderValue::from(self.client.affinity(&stream, producer));
-            let headers = [(AFFINITY, affinity), (RELATION, stream.id.into())];
+            let headers = [
+                (AFFINITY, affinity),
+                (RELATION, relation_of(&stream).into()),
+            ];
             let Binding::Under(epoch) = binding else {
                 break (saved, headers, None);
             };

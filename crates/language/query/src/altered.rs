@@ -33,6 +33,8 @@ pub struct Past {
     pub kept_since_micros: Option<i64>,
     /// The names that it had before `RENAME TO`, oldest first. Format 27 kept none.
     pub names: Vec<String>,
+    /// How often it has been renamed. Format 27 did not count.
+    pub renames: u16,
     /// The slots after those given out, as far as the input has them from an `ADD COLUMN` that the control log lost.
     pub lost: Vec<Column>,
 }

@@ -124,7 +124,7 @@ impl View {
             view.columns.iter_mut().for_each(|it| it.name.clear());
             view.edit_streams(|it| {
                 (it.name, it.sql, it.topic, it.retention_micros) = Default::default();
-                (it.past.marks, it.past.kept_since_micros) = Default::default();
+                (it.past.marks, it.past.kept_since_micros, it.past.renames) = Default::default();
                 (it.past.renamed, it.past.names, it.past.lost) = Default::default();
                 let declared = it.table.iter_mut().flat_map(|table| &mut table.columns);
                 (declared.chain(&mut it.columns)).for_each(|it| it.name.clear());

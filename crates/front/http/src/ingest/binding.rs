@@ -20,6 +20,15 @@ use crate::Rejection;
 /// What a request amounts to under some catalog.
 pub(super) type Decoded = (Arc<Stream>, Posted);
 
+/// In a `relation`, this many bits hold the stream's id.
+const ID_BITS: u32 = 36;
+
+/// The number by which batches name `stream`. It changes with each rename, so that no copy which has been told
+/// that its name has passed on can enter when the stream gets that name back.
+pub(super) fn relation_of(stream: &Stream) -> u64 {
+    stream.id | (u64::from(stream.past.renames) << ID_BITS)
+}
+
 /// What is to be done with some records.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Binding {
@@ -46,7 +55,7 @@ impl Ingest {
                 return Ok(((stream, records), Binding::Needless));
             }
             let refused = |it: &Refusal| self.client.count_records(count, Some(it));
-            let binding = match head.relation().filter(|it| *it != stream.id) {
+            let binding = match head.relation().filter(|it| *it != relation_of(&stream)) {
                 None => (self
                     .client
                     .epoch_for(&stream, came_at)
@@ -54,6 +63,7 @@ impl Ingest {
                     .inspect_err(refused)?)
                 .map(Binding::Under),
                 Some(meant) => {
+                    let meant = meant % (1 << ID_BITS);
                     // It may be this gateway that is behind.
                     let names = self
                         .client
@@ -84,7 +94,7 @@ impl Ingest {
 }
 
 fn passed_on(stream: &Stream) -> Rejection {
-    let (name, id) = (&stream.name, stream.id);
+    let (name, id) = (&stream.name, relation_of(stream));
     let why = format!(
         "\"{name}\" is now the name of relation {id}, and these records are not saved: send them to that"
     );

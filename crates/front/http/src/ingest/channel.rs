@@ -26,7 +26,7 @@ use skewproof_gateway::Carried;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::binding::Decoded;
+use super::binding::{Decoded, relation_of};
 use super::saving::{Batch, Relations, Taken};
 use super::{Head, Ingest, Parameters, check_producer, check_right};
 use crate::body::{MAX_BODY_BYTES, Portions};
@@ -360,10 +360,10 @@ impl Ingest {
             ..
         } in saved
         {
-            let name = batch.head.stream;
-            if told.relations.get(&name) != Some(&stream.id) {
-                told.relations.insert(name.clone(), stream.id);
-                (answer.relations).extend(told.wants_relations.then(|| (name.clone(), stream.id)));
+            let (name, relation) = (batch.head.stream, relation_of(&stream));
+            if told.relations.get(&name) != Some(&relation) {
+                told.relations.insert(name.clone(), relation);
+                (answer.relations).extend(told.wants_relations.then(|| (name.clone(), relation)));
                 answer
                     .affinity
                     .insert(name, self.client.affinity(&stream, &producer));

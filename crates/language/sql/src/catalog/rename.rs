@@ -99,6 +99,7 @@ fn under_name(old: &Stream, name: &str) -> Result<Stream, SqlError> {
     };
     (stream.past.names).retain(|it| *it != old.name && it != name);
     stream.past.names.push(old.name.clone());
+    stream.past.renames = old.past.renames.wrapping_add(1);
     Ok(stream)
 }
 
