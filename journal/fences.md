@@ -25,7 +25,7 @@ A definition that fails leaves a fence that harms nobody, since gateways take up
 | Where are names checked? | By the filter, from the partition's own entries. | A router that checked its catalog would decide by when it read. A replay would have to know the catalog at every cut, and could not run ahead of the cuts as the filter does. |
 | What does the answer wait for? | A marker that is begun after the append. | The router's verdict on every batch, or a cut, would stop all answers while a router or the leader is replaced. A marker that runs beside the append can miss a fence that overtakes the entry. |
 | Who waits for the cut that holds a fence? | Readers of that stream. | Inside the announcement, every statement would wait for it, and a backlog of 2 s would make a rename impossible. If only the renaming session waited, another could copy too early. |
-| Does `DROP` or `ADD COLUMN` fence? | No. | One must be able to drop while the log is full. The newest cut at the drop serves instead: records in it have entered, and nobody can have read the others. A request that was read before an `ADD` means the same after it. |
+| Does `DROP` or `ADD COLUMN` fence? | No. | One must be able to drop while the log is full. The newest cut at the drop serves instead: records in it have entered, and nobody can have read the others. A request that was read before an `ADD` means the same after it, but for the names below. |
 | A table's columns change when its copy is built, long after the definition. | Meanwhile its records wait for a marker first, as all did. | The leader ends the copy by itself, and appends no input. |
 | What happens to a channel's batch that is turned away? | The gateway keeps its body, and saves it again. | Refusing it would be simpler, but a channel without numbers would see failures at every `ALTER`. |
 
@@ -42,11 +42,12 @@ Our producers name the relation by themselves. They stop doing so when they use 
 
 ## What the first form got wrong
 
-A tester (a model) found four faults. Each has a test in `test_rotation.py` or `test_python_hedging.py`, which was seen to fail without its fix.
+A tester (a model) found five faults. Each has a test in `test_rotation.py` or `test_python_hedging.py`, which was seen to fail without its fix.
 
 - Records whose stream had been dropped by their marker were always saved again. But they may have been read and copied, so a table that was rebuilt had them twice. The control state now keeps the cut of each drop.
 - A `relation` was the stream's id. When a swap was undone, a late copy that had been told 409 elsewhere entered after all. It now also counts the stream's renames.
 - A late append to a dropped stream whose fence was forgotten entered the router's filter. The batch was then called saved, and was lost. Only a filter that has the fence now answers.
+- After `ADD COLUMN "CPU"`, a late gateway gave that field to `cpu`. A new column with capitals or a dot in its name now raises a fence.
 - Python let only a hedge's 200 end its wait, so the first batch after a rotation waited for a paused gateway.
 
 ## Cost

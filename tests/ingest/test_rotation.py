@@ -15,7 +15,7 @@ import skewproof
 from skewproof.gateways import Gateways
 from support import late_gateways
 from support.channels import Channel, labelled
-from support.harness import NDJSON, PATIENCE, Cluster, ndjson
+from support.harness import NDJSON, PATIENCE, Cluster, eventually, ndjson
 from support.late_gateways import Relay, catch_up
 
 cluster, relay = late_gateways.cluster, late_gateways.relay
@@ -108,6 +108,20 @@ def test_a_channels_late_batches_are_saved_in_order_under_the_new_names(cluster:
     assert set(statuses) <= {200, 503}
     if statuses == [200] * 3:
         cluster.await_rows(f"SELECT k, v FROM {name} ORDER BY k", [(1, "held back"), (2, "later")])
+
+
+def test_a_late_record_gives_no_old_column_the_field_of_a_new_one(
+    cluster: Cluster, relay: Relay, pool: ThreadPoolExecutor
+) -> None:
+    cluster.sql("CREATE STREAM cased (note TEXT)")
+    catch_up(cluster)
+    with relay.holding(b"in capitals"):
+        posting = pool.submit(cluster.produce, "cased", "p", 0, ndjson([{"NOTE": "in capitals"}]), gateway=1)
+        assert relay.is_holding.wait(PATIENCE)
+        cluster.sql('ALTER STREAM cased ADD COLUMN "NOTE" TEXT')
+    posting.result()
+    eventually(lambda: cluster.sql("SELECT * FROM cased"))
+    assert cluster.sql("SELECT * FROM cased") == [(None, "in capitals")]
 
 
 def test_a_batch_that_names_its_relation_enters_no_other(cluster: Cluster) -> None:

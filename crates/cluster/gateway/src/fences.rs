@@ -38,7 +38,14 @@ fn keeps_names(old: &Stream, new: &Stream) -> bool {
         let kept = new.column_in(old.slot(at));
         kept.is_some_and(|it| new.columns[it].name == old.columns[at].name)
     };
-    old.name == new.name && old.mapping == new.mapping && (0..old.columns.len()).all(is_kept)
+    // An old column may have taken the field of such a new one: by its name in lower case, or within a document.
+    let mut added =
+        (new.columns.iter()).filter(|it| old.columns.iter().all(|old| old.name != it.name));
+    let takes_field = added.any(|it| it.name != it.name.to_lowercase() || it.name.contains('.'));
+    old.name == new.name
+        && old.mapping == new.mapping
+        && (0..old.columns.len()).all(is_kept)
+        && !takes_field
 }
 
 /// The streams of tables as they will be once their columns have changed.
