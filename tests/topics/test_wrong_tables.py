@@ -6,6 +6,7 @@ from pathlib import Path
 
 import psycopg
 import pytest
+from confluent_kafka.admin import NewPartitions
 
 from support.followed_topics import Changes, await_stop, follow_a_topic_that_grew
 from support.harness import Cluster, Kafka, eventually
@@ -108,6 +109,15 @@ def test_a_truncation_stops_a_table_and_its_views_until_it_is_accepted(tmp_path:
         cluster.await_rows("SELECT * FROM above", [(15,)])
 
 
+def test_a_truncation_stops_a_table_whose_rows_came_from_another_partition(cluster: Cluster, kafka: Kafka) -> None:
+    topic = Changes(kafka, partitions=2)
+    topic.send([event("c", 1, 1, 2)], partition=1)
+    table = topic.table(cluster, COLUMNS, EVENTS)
+    topic.await_copied(cluster, table)
+    topic.send([(None, {"op": "t", "source": {"connector": "postgresql", "ts_ms": 2, "lsn": time.monotonic_ns()}})])
+    await_stop(cluster, table, "was truncated")
+
+
 def test_a_table_stops_if_the_newer_of_two_rows_leaves_their_key(cluster: Cluster, kafka: Kafka) -> None:
     topic = Changes(kafka)
     topic.send([event("c", 1, 1, 1), event("c", 1, 2, 2), event("d", 1, 2, 2)])
@@ -135,15 +145,19 @@ def test_a_table_whose_keys_were_said_to_be_fixed_stops_if_one_moves(cluster: Cl
     await_stop(cluster, follow_a_topic_that_grew(cluster, kafka, 60_000, options), "a key has moved")
 
 
-def test_a_table_stops_if_its_topic_drops_changes_before_they_are_copied(tmp_path: Path, kafka: Kafka) -> None:
+@pytest.mark.parametrize("partition", [0, 1], ids=["known partition", "added partition"])
+def test_a_table_stops_if_its_topic_drops_changes_before_they_are_copied(tmp_path: Path, kafka: Kafka, partition: int) -> None:
     topic = Changes(kafka)
     topic.send([(1, {"v": 1})])
     with Cluster(tmp_path, workers=1) as cluster:
         table = topic.table(cluster, COLUMNS)
         topic.await_copied(cluster, table)
         cluster.stop()
-        topic.send([(1, None), (2, {"v": 2})])
-        topic.delete_before(2)
+        if partition:
+            topic.admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
+            eventually(lambda: len(topic.producer.list_topics(topic.name).topics[topic.name].partitions) == 2)
+        topic.send([(1, None), (2, {"v": 2})], partition)
+        topic.delete_before(2, [partition])
         cluster.start()
         await_stop(cluster, table, "dropped changes")
 

@@ -20,6 +20,7 @@ use crate::changes::{Changes, Raw};
 use crate::lag::{MEASURING_INTERVAL, Saved};
 use crate::origins::{Effect, KeyHash, Origin, has_other_writers};
 use crate::readers::{REPORTS_ENDS, Readers};
+use crate::readings::notes;
 use crate::registered::Transcoder;
 use crate::rows::TableReads;
 use crate::settling::Shown;
@@ -174,15 +175,4 @@ impl Audit<'_> {
         }
         Ok(false)
     }
-}
-
-/// The value of a note in each partition of this topic that has one.
-fn notes(progress: &[Progress], topic: u128, wanted: TopicNote) -> BTreeMap<i32, u64> {
-    let value = |it: &Progress| match &it.producer {
-        Producer::TopicNote(id, partition, note) if (*id, **note) == (topic, wanted) => {
-            Some((*partition, it.next_sequence))
-        }
-        _ => None,
-    };
-    progress.iter().filter_map(value).collect()
 }

@@ -259,7 +259,7 @@ impl Copier {
             let may_save = |gathering: &mut Gathering| {
                 let newest = ends.borrow().clone();
                 holes.send_replace(gathering.holes());
-                self.check_snapshot(description, gathering, newest, stop)?;
+                self.check_for_older_rows((access, description), gathering, &newest, stop)?;
                 Ok(self.settle(description, gathering)?
                     && is_unchanged()?
                     && self.claim_spans(description, gathering, stop)?)
@@ -494,6 +494,7 @@ impl Copier {
             &mut held,
         )?;
         let is_merged = self.is_in_order() && held.len() > 1;
+        let seen = readings::notes(progress, topic.id, TopicNote::Position);
         let pasts = readings::pasts(progress, topic.id, 0..rereads.into());
         let tombstone_life = LazyCell::new(|| holes::tombstone_life(access));
         let distance = match is_merged && !self.topic.has_all_origins {
@@ -508,6 +509,13 @@ impl Copier {
             }
             let (start, overlap) = Overlap::start(stretch.start(), offsets, distance);
             stretch.copied_before = pasts.get(&partition).map_or(0, |it| it.end);
+            // Such a table saves all its partitions' positions together, so one that has none has been added.
+            if self.stream.table.as_ref().is_some_and(Table::is_ordered)
+                && !seen.is_empty()
+                && !seen.contains_key(&partition)
+            {
+                stretch.note_missed(0..offsets.start)?;
+            }
             // A compacted topic's start also moves when later messages have replaced the first ones.
             if let Some(last) = stretch.missed.filter(|it| *it >= stretch.copied_before)
                 && self.stream.table.is_some()

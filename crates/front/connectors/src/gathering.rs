@@ -60,6 +60,7 @@ pub struct Gathering {
     /// Present while what has been gathered depends on which rows the table has.
     pub hold: Option<Hold>,
     pub snapshot: Awaited,
+    pub truncation: Awaited,
 }
 
 impl Gathering {
@@ -72,6 +73,7 @@ impl Gathering {
             ledger: None,
             hold: None,
             snapshot: Awaited::default(),
+            truncation: Awaited::default(),
         }
     }
 

@@ -62,7 +62,8 @@ fn find_nans(messages: &mut [&mut Message]) {
     }
 }
 
-/// Whether the table has a row from before the truncation `at`, once all these messages have been saved.
+/// Whether the table has a row from before the truncation `at`, once all these messages have been saved. A row from
+/// another partition may yet be deleted, and is left to [a later check](crate::snapshots) if both are dated.
 fn keeps_truncated_rows(
     messages: &[&mut Message],
     at: usize,
@@ -87,8 +88,11 @@ fn keeps_truncated_rows(
             .iter()
             .map(|it| KeyHash::of(it)),
     );
+    let partition = messages[at].arrival.as_ref().map(|it| it.origin.partition);
+    let is_sure =
+        |it: &Origin| Some(it.partition) == partition || truncation.and(it.times.source).is_none();
     let is_stale = |origin: &Option<Origin>| match origin {
-        Some(it) => it.has_row() && is_older(place_of(it, it.sharing.lsn)),
+        Some(it) => it.has_row() && is_older(place_of(it, it.sharing.lsn)) && is_sure(it),
         None => !ledger.has_all_origins(),
     };
     let origins = keys.iter().zip(shown.origins(&keys)?);
@@ -99,8 +103,8 @@ fn keeps_truncated_rows(
             continue;
         };
         match turn < at && it.origin.effect == Effect::Put && is_older(own_place(it)) {
-            true => stale.insert(key),
-            false => stale.remove(&key),
+            true if is_sure(&it.origin) => stale.insert(key),
+            _ => stale.remove(&key),
         };
     }
     Ok(!stale.is_empty())

@@ -20,9 +20,7 @@ pub const MISSED: &str = "the topic dropped changes before they were copied; wri
 
 /// Whether a stream that has `saved` this progress has ever seen its topic compacted.
 pub fn was_compacted(saved: &[Progress], topic: u128) -> bool {
-    saved.iter().any(|it| {
-        matches!(&it.producer, Producer::TopicNote(id, _, note) if *id == topic && **note == TopicNote::WasCompacted)
-    })
+    !notes(saved, topic, TopicNote::WasCompacted).is_empty()
 }
 
 /// What some readings have copied from one partition.
@@ -98,4 +96,15 @@ pub fn has_met(spans: &CopiedSpans, partition: i32, message: Fingerprint) -> boo
                 .is_some_and(|last| message.offset <= unpack_last(last).0)
                 && message.millis <= it.latest_millis
         })
+}
+
+/// The value of a note in each partition of this topic that has one.
+pub fn notes(progress: &[Progress], topic: u128, wanted: TopicNote) -> BTreeMap<i32, u64> {
+    let value = |it: &Progress| match &it.producer {
+        Producer::TopicNote(id, partition, note) if (*id, **note) == (topic, wanted) => {
+            Some((*partition, it.next_sequence))
+        }
+        _ => None,
+    };
+    progress.iter().filter_map(value).collect()
 }

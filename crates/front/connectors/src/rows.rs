@@ -16,6 +16,7 @@ use tokio::runtime::Handle;
 
 use crate::origins::{Effect, KeyHash, Origin};
 use crate::settling::{Lookup, Shown};
+use crate::snapshots::Cutoff;
 
 /// How long the cluster may take to show what it has saved.
 const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
@@ -199,7 +200,7 @@ impl Shown for TableReads<'_> {
         Ok(())
     }
 
-    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>> {
+    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>> {
         let view = view_of(self.reads.client, self.origins)?;
         let compare = |name: &str, how, number: u64| {
             let at = view.columns.iter().position(|it| it.name == name);
@@ -211,16 +212,28 @@ impl Shown for TableReads<'_> {
                 Type::Boolean,
             ))
         };
-        let is_before = |name| compare(name, Comparison::Less, millis);
+        let is_below = |name, number| compare(name, Comparison::Less, number);
         let has = |effect| compare("effect", Comparison::Equal, effect as u64);
-        let either = |one, other| Expr::Call(Operator::Or, vec![one, other], Type::Boolean);
-        let conditions = vec![
-            either(has(Effect::Put)?, has(Effect::SparedPut)?),
-            either(is_before("source_millis")?, is_before("snapshot_millis")?),
-            is_before("millis")?,
+        let call = |operator, parts| Expr::Call(operator, parts, Type::Boolean);
+        let is_just_before = vec![
+            compare("source_millis", Comparison::Equal, cutoff.made)?,
+            is_below("last_lsn", cutoff.lsn.unwrap_or(0))?,
         ];
+        let is_made_before = vec![
+            is_below("source_millis", cutoff.made)?,
+            is_below("snapshot_millis", cutoff.made)?,
+            call(Operator::And, is_just_before),
+        ];
+        let mut conditions = vec![
+            call(
+                Operator::Or,
+                vec![has(Effect::Put)?, has(Effect::SparedPut)?],
+            ),
+            call(Operator::Or, is_made_before),
+        ];
+        conditions.extend(cutoff.sent.map(|it| is_below("millis", it)).transpose()?);
         let found = self.reads.select(&Selection {
-            filter: Some(Expr::Call(Operator::And, conditions, Type::Boolean)),
+            filter: Some(call(Operator::And, conditions)),
             limit: Some(most),
             ..columns_of(&view, &[0])
         })?;

@@ -15,6 +15,7 @@ use crate::message::Message;
 use crate::origins::{KeyHash, Ledger, Origin, has_other_writers};
 use crate::proofs;
 use crate::rows::Rows;
+use crate::snapshots::Cutoff;
 use crate::stretch::{Sorted, batch_of, number};
 
 const OTHER_HALF: &str = "the row stays under its old key, since its insertion under the new one is \
@@ -40,9 +41,8 @@ pub trait Shown {
     /// Gives each row's key to `take`, with its version or NULL.
     fn each_key(&self, take: impl FnMut(KeyHash, Value)) -> Result<()>;
 
-    /// The [keys](KeyHash::to_value) of so many origins that have a row from a change which both its source and its
-    /// message date before this time.
-    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>>;
+    /// The [keys](KeyHash::to_value) of so many origins that have a row from before a cutoff.
+    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>>;
 
     /// Has the next save enter only if nobody else writes the keys of these records from now on.
     fn hold(&mut self, records: &RecordBatch) -> Result<()>;

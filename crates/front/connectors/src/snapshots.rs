@@ -8,6 +8,8 @@
 //! That holds only if none of those changes was rejected, and only one table of a source writes the topic, unlike
 //! shards that are routed together. All this is kept in notes, so a copier that starts goes on with the check.
 //! A table with a version column of its source's own has no origins to check.
+//!
+//! A truncation is checked in the same way, since the changes before it may come later in other partitions.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -15,6 +17,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use crate::lag::{Ends, Saved};
+use crate::origins::Origin;
 use crate::settling::Shown;
 
 pub const OMITS_ROWS: &str = "a new snapshot of Debezium's lacks rows that are here; unless it was meant to \
@@ -32,37 +35,70 @@ pub enum SnapshotEnd {
     Last,
 }
 
-/// Waits until the table has all of a snapshot whose last row it has met, with a later change.
+/// Waits until the table has all that was sent before a snapshot's next change, or before a truncation.
 #[derive(Default)]
 pub struct Awaited {
-    /// When that snapshot began, and when both had been met.
+    /// The time of that snapshot or truncation, and when it was met.
     met: Option<(u64, Duration)>,
     /// Where the partitions ended some time after that.
     ends: Option<Saved>,
+    is_over: bool,
 }
 
 impl Awaited {
-    /// Whether the snapshot that `began` at this time has been `saved` whole, given the newest `ends`.
-    pub fn is_saved(&mut self, began: u64, now: Duration, ends: Ends, saved: &Saved) -> bool {
-        let met = self.met.filter(|it| it.0 == began);
-        self.ends.take_if(|_| met.is_none());
-        let (_, met_at) = *self.met.insert(met.unwrap_or((began, now)));
+    /// Whether all that has just been `saved` for the one of this `time`, given the newest `ends`. It says so once.
+    pub fn is_due(&mut self, time: u64, now: Duration, ends: &Ends, saved: &Saved) -> bool {
+        if self.met.is_none_or(|it| it.0 != time) {
+            *self = Self::default();
+        }
+        let (_, met_at) = *self.met.get_or_insert((time, now));
         if self.ends.is_none() && ends.0 > met_at + STRAGGLING {
-            self.ends = Some(ends.1);
+            self.ends = Some(ends.1.clone());
         }
         let is_reached = |(partition, end)| saved.get(partition) >= Some(end);
         (self.ends.as_ref()).is_some_and(|it| it.iter().all(is_reached))
+            && !std::mem::replace(&mut self.is_over, true)
     }
 }
 
-/// Whether the table has a row whose last change is older than the snapshot that `began` at this time.
-pub fn omits_a_row(began: u64, shown: &impl Shown) -> Result<bool> {
+/// The changes that should have left no row.
+#[derive(Clone, Copy)]
+pub struct Cutoff {
+    /// They were made before this time or, with a lower LSN than this one, at it.
+    pub made: u64,
+    pub lsn: Option<u64>,
+    /// Present if their messages must also be dated before it.
+    pub sent: Option<u64>,
+}
+
+impl Cutoff {
+    pub fn of_snapshot(began: u64) -> Self {
+        Self {
+            made: began,
+            lsn: None,
+            sent: Some(began),
+        }
+    }
+
+    /// `None` if the truncation of this origin is not dated.
+    pub fn of_truncation(truncation: &Origin) -> Option<Self> {
+        Some(Self {
+            made: truncation.times.source?.millis,
+            lsn: truncation.sharing.lsn,
+            sent: None,
+        })
+    }
+}
+
+/// The origin of some row whose last change is before a cutoff.
+pub fn older_row(cutoff: Cutoff, shown: &impl Shown) -> Result<Option<Origin>> {
     shown.until_shown()?;
-    let older = BTreeSet::from_iter(shown.puts_before(began, MOST_OLDER)?);
-    let mut is_found = false;
+    let older = BTreeSet::from_iter(shown.puts_before(cutoff, MOST_OLDER)?);
+    let mut found = None;
     // A statement may have deleted those rows.
     if !older.is_empty() {
-        shown.each_key(|key, _| is_found |= older.contains(&key.to_value()))?;
+        shown
+            .each_key(|key, _| found = found.or(older.contains(&key.to_value()).then_some(key)))?;
     }
-    Ok(is_found)
+    Ok(shown.origins(found.as_slice())?.pop().flatten())
 }

@@ -163,11 +163,8 @@ impl Stretch {
         };
         // Offsets that were deleted before the stream first read the partition are not reported as
         // lost.
-        if position != TopicPlace::UNSEEN && position.offset() < first {
-            let (next, last) = (position.offset(), first - 1);
-            let notice = format!("offsets {next} to {last} were deleted before they were copied");
-            stretch.give_notice(last, notice)?;
-            stretch.missed = Some(last);
+        if position != TopicPlace::UNSEEN {
+            stretch.note_missed(position.offset()..first)?;
         }
         if !stretch.unclosed.is_empty() {
             stretch.position = place(position.epoch() + 1, first)?;
@@ -175,6 +172,16 @@ impl Stretch {
         }
         stretch.reach(first)?;
         Ok(stretch)
+    }
+
+    /// Has the rejects say that these offsets were deleted before they were copied, if there are any.
+    pub fn note_missed(&mut self, offsets: Range<u64>) -> Result<()> {
+        let (next, Some(last)) = (offsets.start, offsets.last()) else {
+            return Ok(());
+        };
+        self.missed = Some(last);
+        let notice = format!("offsets {next} to {last} were deleted before they were copied");
+        self.give_notice(last, notice)
     }
 
     /// Has the rejects say so if the topic has dropped some of a backlog whose wait `is_too_long`. The

@@ -2,7 +2,7 @@
 
 use std::sync::mpsc;
 use std::thread::Scope;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use rdkafka::consumer::Consumer;
@@ -12,11 +12,15 @@ use tokio::sync::watch;
 
 use super::{Copier, Stop, repeat};
 use crate::audit::{Audit, LOST_DELETIONS};
+use crate::changes::{Changes, TRUNCATED};
 use crate::describe::{Description, describe};
+use crate::feed::Fetched;
 use crate::gathering::Gathering;
 use crate::holes;
 use crate::lag::{Ends, MEASURING_INTERVAL, Saved};
-use crate::snapshots::{self, OMITS_ROWS};
+use crate::origins::Origin;
+use crate::readers::Readers;
+use crate::snapshots::{Cutoff, OMITS_ROWS, older_row};
 use crate::stretch::{Finding, note_of, proof_id};
 use crate::topics::{Access, BROKER_TIMEOUT};
 
@@ -24,23 +28,39 @@ use crate::topics::{Access, BROKER_TIMEOUT};
 const PAUSE_AFTER_AUDIT: Duration = Duration::from_secs(10);
 
 impl Copier {
-    /// Compares a table with a [snapshot](crate::snapshots) that it has saved whole.
-    pub(super) fn check_snapshot(
+    /// Compares a table with a [snapshot or a truncation](crate::snapshots), once it has saved all before that.
+    pub(super) fn check_for_older_rows(
         &self,
-        topic: &Description,
+        (access, topic): (Access, &Description),
         gathering: &mut Gathering,
-        ends: Ends,
+        ends: &Ends,
         stop: &Stop,
     ) -> Result<()> {
-        let saved = gathering.starts();
+        let (saved, now) = (gathering.starts(), holes::now());
         let Some((ledger, shown)) = gathering.ledger.as_mut().zip(self.shown(topic)) else {
             return Ok(());
         };
-        let is_saved = |it: &u64| gathering.snapshot.is_saved(*it, holes::now(), ends, &saved);
-        let Some(began) = ledger.unchecked_snapshot().filter(is_saved) else {
+        // Each copier that starts does this again. The id is that of any earlier proof by the same message.
+        if let Some(it) = ledger.truncation().filter(|it| it.topic == topic.id as u64)
+            && let Some(cutoff) = Cutoff::of_truncation(&it)
+            && gathering.truncation.is_due(cutoff.made, now, ends, &saved)
+            && older_row(cutoff, &shown)?.is_some()
+        {
+            let id = proof_id(
+                topic.id,
+                [it.partition as u64, it.place.number()],
+                TRUNCATED,
+            );
+            self.distrust([(id, TRUNCATED.into())])?;
+        }
+        let is_due = |it: &u64| gathering.snapshot.is_due(*it, now, ends, &saved);
+        let Some(began) = ledger.unchecked_snapshot().filter(is_due) else {
             return Ok(());
         };
-        if snapshots::omits_a_row(began, &shown)? {
+        // An earlier release did not note the source tables that it met.
+        if let Some(row) = older_row(Cutoff::of_snapshot(began), &shown)?
+            && (self.source_of(access, &row)?).is_none_or(|it| ledger.only_source() == Some(it))
+        {
             let id = proof_id(topic.id, [0, began], OMITS_ROWS);
             self.distrust([(id, OMITS_ROWS.into())])?;
         }
@@ -48,6 +68,26 @@ impl Copier {
             self.save(&[note_of(&self.stream, &note, value)?], stop);
         }
         Ok(())
+    }
+
+    /// The source table of an origin's message, or of the next one that its partition still has.
+    fn source_of(&self, access: Access, origin: &Origin) -> Result<Option<u32>> {
+        let readers = Readers::connect(access, &[])?;
+        let held = readers.held(origin.partition);
+        let offset = origin.place.offset();
+        if !held.is_ok_and(|it| it.contains(&offset)) {
+            return Ok(None);
+        }
+        let mut reading = readers.start(&[(origin.partition, offset)].into())?;
+        let Some((fingerprint, message)) = reading.next(Instant::now() + BROKER_TIMEOUT)? else {
+            return Ok(None);
+        };
+        let mut fetched = Fetched::new(&message, fingerprint, 0);
+        if let Some(transcoder) = &mut self.new_transcoder()? {
+            fetched.transcode(transcoder, true)?;
+        }
+        let read = |it: Changes| it.read_after(fetched.raw(), &mut None).ok()??.source_table;
+        Ok(Changes::new(&self.stream).and_then(read))
     }
 
     /// [Audits](crate::audit) a table whenever it has new `holes`, until the result is dropped.

@@ -10,7 +10,7 @@ use skewproof_input::{Producer, Progress};
 use skewproof_query::{Row, Stream, Table, Topic};
 
 use super::past::Past;
-use super::{Arrival, Effect, KeyHash, Origin, versioned};
+use super::{Arrival, Effect, KeyHash, Origin, Step, versioned};
 use crate::changes::{ANOTHER_ROW, Doubts};
 use crate::filling::Filling;
 use crate::message::Message;
@@ -86,6 +86,7 @@ pub struct Ledger {
     /// The partitions in which it has met a change that was no snapshot's row.
     streaming: BTreeSet<i32>,
     pub displaced: Displaced,
+    truncation_key: KeyHash,
     /// The last revision, if those are times.
     last_revision: i64,
 }
@@ -116,6 +117,7 @@ impl Ledger {
             voiced: BTreeSet::new(),
             streaming: BTreeSet::new(),
             displaced: Displaced::default(),
+            truncation_key: KeyHash::of_truncation(),
             last_revision: 0,
         }
     }
@@ -133,7 +135,34 @@ impl Ledger {
         (self.past.unchecked_snapshot()).filter(|_| !self.has_own_version)
     }
 
-    /// Returns the notes which say that this has been done.
+    /// The checksum of the source table that it has met, unless there are several.
+    pub fn only_source(&self) -> Option<u32> {
+        self.past.only_source()
+    }
+
+    /// The origin of the source's latest dated truncation, once it has [learned](Self::learn) that. Its revision is
+    /// its time.
+    pub fn truncation(&self) -> Option<Origin> {
+        *self.known.get(&self.truncation_key)?
+    }
+
+    /// The same if this message is a later one.
+    fn as_truncation(&self, new: &Arrival) -> Option<Origin> {
+        let made = new
+            .origin
+            .times
+            .source
+            .filter(|_| new.truncates && !self.has_own_version)?;
+        let mut it = new.origin;
+        (it.effect, it.revision) = (Effect::Rejected, made.millis.cast_signed());
+        it.sharing.lsn = new.step.map(|it| it.lsn);
+        Some(it).filter(|it| {
+            self.truncation()
+                .is_none_or(|old| old.revision < it.revision)
+        })
+    }
+
+    /// Returns the notes which say that the snapshot has been compared.
     pub fn note_checked_snapshot(&mut self, began: u64) -> Vec<(Producer, u64)> {
         self.past.settle_snapshots(0, began);
         self.take_notes(0)
@@ -160,11 +189,12 @@ impl Ledger {
     pub fn unknown_among(&self, messages: &[&mut Message]) -> Vec<KeyHash> {
         let arrivals = messages.iter().filter_map(|it| it.arrival.as_deref());
         let needed = arrivals.filter(|it| it.is_old || !self.has_own_version);
-        self.unknown(needed.flat_map(|it| {
+        let keys = needed.flat_map(|it| {
             let may_be_marked = self.has_own_version || self.past.may_have_had_no_key(&it.origin);
             let mark = (it.is_old && may_be_marked).then(|| it.origin.mark());
             [it.hash(), mark].into_iter().flatten()
-        }))
+        });
+        self.unknown(keys.chain((!self.has_own_version).then_some(self.truncation_key)))
     }
 
     /// The keys whose origins it must learn before it [records](Self::record) that these messages are rejected.
@@ -202,10 +232,12 @@ impl Ledger {
         let mut needs_sole_writer = false;
         // As they would be if all the changes so far prove good.
         let mut expected = HashMap::<KeyHash, Origin>::new();
+        let mut truncation = self.truncation();
         for message in messages {
             let Some(mut new) = message.arrival.take() else {
                 continue;
             };
+            truncation = self.as_truncation(&new).or(truncation);
             message.is_listed = !new.is_old || new.is_redeclared;
             if let Some(key) = new.hash() {
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
@@ -213,7 +245,12 @@ impl Ledger {
                 let recalled = recalled().filter(|_| old.is_none());
                 let old = old.or(recalled);
                 self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
-                let (verdict, notice) = self.verdict(&new, old.as_ref(), now_millis);
+                let (verdict, notice) = match self.verdict(&new, old.as_ref(), now_millis) {
+                    (Verdict::Apply, _) if self.is_truncated(&new, truncation) => {
+                        (Verdict::PassOver, None)
+                    }
+                    other => other,
+                };
                 if let Some(old) = old.filter(|_| !(new.is_old || self.has_own_version)) {
                     new.sharer = new
                         .step
@@ -247,6 +284,20 @@ impl Ledger {
             message.arrival = Some(new);
         }
         needs_sole_writer
+    }
+
+    /// Whether it puts a row that a truncation has removed, by both of PostgreSQL's orders. It may be in a slower
+    /// partition, or be a repeat.
+    fn is_truncated(&self, new: &Arrival, truncation: Option<Origin>) -> bool {
+        let is_older = |(step, it): (Step, Origin)| {
+            step.millis.cast_signed() <= it.revision && Some(step.lsn) < it.sharing.lsn
+        };
+        new.origin.effect == Effect::Put
+            && new.step.zip(truncation).is_some_and(is_older)
+            && self
+                .only_source()
+                .is_none_or(|it| new.source_table == Some(it))
+            && !self.past.has_several_sources()
     }
 
     /// Sets the doubts of a change whose key may be shared by rows that no origin has counted. `recalled` is
@@ -482,7 +533,12 @@ impl Ledger {
         let mut it = new.origin;
         let Some(key) = new.hash() else {
             (it.effect, it.revision) = (Effect::Rejected, 0);
-            return [(!new.is_old).then(|| it.to_row(it.mark())), None];
+            let truncation = self.as_truncation(new);
+            (self.known).extend(truncation.map(|it| (self.truncation_key, Some(it))));
+            return [
+                (!new.is_old).then(|| it.to_row(it.mark())),
+                truncation.map(|it| it.to_row(self.truncation_key)),
+            ];
         };
         if !self.has_own_version {
             return [self.record_ordered(new, key, is_applied), None];

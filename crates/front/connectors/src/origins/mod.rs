@@ -53,6 +53,11 @@ impl KeyHash {
         Self(std::array::from_fn(|at| hash[at]))
     }
 
+    /// Stands for the source's latest truncation, whose origin is kept as a key's is.
+    fn of_truncation() -> Self {
+        Self::of(&[Value::from("\0truncation")])
+    }
+
     pub fn to_value(self) -> Value {
         let text = base64::engine::general_purpose::STANDARD.encode(self.0);
         Value::from(text.as_str())

@@ -69,14 +69,15 @@ impl Past {
         }
         match (new.snapshot_end, it.times.source) {
             _ if new.is_old => {}
+            // Its row is in the snapshot whatever becomes of it.
+            (None, Some(made)) if !made.is_snapshot && made.millis >= self.began => {
+                self.raise(TopicNote::SnapshotFollowed, it.partition, self.began);
+            }
             _ if !is_applied => self.settle_snapshots(it.partition, it.times.millis),
             (Some(SnapshotEnd::First), Some(made)) => {
                 let began = made.millis.min(it.times.millis);
                 self.raise(TopicNote::SnapshotBegan, it.partition, began);
                 self.began = self.began.max(began);
-            }
-            (None, Some(made)) if !made.is_snapshot && made.millis >= self.began => {
-                self.raise(TopicNote::SnapshotFollowed, it.partition, self.began);
             }
             (Some(SnapshotEnd::Last), Some(made)) => {
                 self.raise(TopicNote::SnapshotEnded, it.partition, made.millis);
@@ -99,7 +100,15 @@ impl Past {
         let is_due = has_reached(TopicNote::SnapshotEnded)
             && has_reached(TopicNote::SnapshotFollowed)
             && !has_reached(TopicNote::SnapshotsSettled);
-        (is_due && self.began > 0 && self.sources.len() == 1).then_some(self.began)
+        (is_due && self.began > 0 && self.only_source().is_some()).then_some(self.began)
+    }
+
+    pub fn only_source(&self) -> Option<u32> {
+        (self.sources.first().copied()).filter(|_| !self.has_several_sources())
+    }
+
+    pub fn has_several_sources(&self) -> bool {
+        self.sources.len() > 1
     }
 
     /// Whether the topic has a snapshot from its first row on, and so should have each row before its updates.

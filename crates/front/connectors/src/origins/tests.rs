@@ -260,7 +260,7 @@ impl Shown for World {
         unreachable!("it takes no snapshot")
     }
 
-    fn puts_before(&self, _: u64, _: usize) -> Result<Vec<Value>> {
+    fn puts_before(&self, _: crate::snapshots::Cutoff, _: usize) -> Result<Vec<Value>> {
         unreachable!("it takes no snapshot")
     }
 

@@ -394,10 +394,13 @@ impl Shown for Cluster {
         Ok(())
     }
 
-    fn puts_before(&self, millis: u64, most: usize) -> Result<Vec<Value>> {
+    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>> {
         let is_older = |it: &Origin| {
-            let is_made_before = it.times.source.is_some_and(|it| it.millis < millis);
-            it.has_row() && is_made_before && it.times.millis < millis
+            let has_lower_lsn = it.sharing.lsn.is_some() && it.sharing.lsn < cutoff.lsn;
+            let made = it.times.source.map(|it| it.millis);
+            it.has_row()
+                && made.is_some_and(|it| it < cutoff.made || (it == cutoff.made && has_lower_lsn))
+                && cutoff.sent.is_none_or(|sent| it.times.millis < sent)
         };
         let found = self.origins.iter().filter(|it| is_older(it.1));
         Ok(found.take(most).map(|it| it.0.clone()).collect())

@@ -1,10 +1,14 @@
 //! Which histories stop a table's reads, and which like them must not.
 
 use super::*;
-use crate::snapshots::omits_a_row;
+use crate::snapshots::older_row;
 
 /// An event's transaction, LSN, op, key and `n`. The op of a snapshot's row is what Debezium marks it with.
 type Event = (u64, u64, &'static str, i64, i64);
+
+fn omits_a_row(began: u64, cluster: &Cluster) -> Result<bool> {
+    Ok(older_row(Cutoff::of_snapshot(began), cluster)?.is_some())
+}
 
 fn after(options: &str, events: &[Event], fetch: usize) -> Cluster {
     let mut cluster = Cluster::new(options);
@@ -77,13 +81,14 @@ fn a_snapshot_omits_a_row_only_if_it_has_been_followed_and_none_of_it_was_reject
     ];
     let (first, last) = ((50, 9, "first", 1, 1), (50, 9, "last", 3, 1));
     let (later, deletion) = ((60, 10, "c", 4, 1), (9, 2, "d", 2, 1));
-    let snapshots: [(&[Event], Option<bool>); 9] = [
+    let snapshots: [(&[Event], Option<bool>); 10] = [
         (&[later], Some(false)),
         (&[first, last, later], Some(true)),
         (&[first, (50, 9, "true", 2, 1), last, later], Some(false)),
         (&[deletion, first, last, later], Some(false)),
         (&[first, (50, 9, "true", 2, 1 << 40), last, later], None),
         (&[first, later], None),
+        (&[first, last, (60, 10, "u", 1, 1 << 40)], Some(true)),
         // After a blocking snapshot, Debezium goes on from before it, however late.
         (&[first, last], None),
         (&[first, last, (8, 1, "u", 1, 1)], None),
@@ -205,5 +210,43 @@ fn a_nan_stops_a_table_only_while_its_source_may_have_it() {
         }
         cluster.copy_by(fetch);
         assert_eq!(cluster.proofs.len(), proofs, "{sent:?}");
+    }
+}
+
+#[test]
+fn a_truncation_is_judged_by_the_sources_order_whichever_partition_comes_first() {
+    // The truncation is in partition 0, and the other events are in 1. All are made in one millisecond.
+    let (insertion, deletion, truncation, again) = (("c", 1), ("d", 2), ("t", 3), ("c", 4));
+    let histories: [(&[_], bool, bool); 5] = [
+        (&[insertion, truncation], true, true),
+        (&[insertion, truncation, deletion], false, false),
+        (&[truncation, insertion], false, false),
+        (&[truncation, insertion, again], true, false),
+        (&[insertion, truncation, again], true, false),
+    ];
+    for (events, has_row, is_wrong) in histories {
+        for (kind, fetch) in [(ORDERED, 1), (ORDERED, 9), (BY_LSN, 1)] {
+            let mut cluster = Cluster::new(kind);
+            for &(op, lsn) in events {
+                let source = format!(r#"{{"connector": "postgresql", "ts_ms": 5, "lsn": {lsn}}}"#);
+                let row = match op {
+                    "c" => r#""after": {"id": 1}, "#,
+                    "d" => r#""before": {"id": 1}, "#,
+                    _ => "",
+                };
+                let event = format!(r#"{{"op": "{op}", {row}"source": {source}}}"#);
+                cluster.write(i32::from(op != "t"), event);
+            }
+            cluster.copy_by(fetch);
+            cluster.alter("SET (nulls = 'exact')");
+            cluster.copy();
+            assert_eq!(cluster.proofs, [""; 0], "{events:?}");
+            assert_eq!(cluster.value(1, "id").is_some(), has_row, "{events:?}");
+            let mut copier = cluster.start_copier();
+            cluster.fetch(&mut copier, 1);
+            let cutoff = Cutoff::of_truncation(&copier.ledger.truncation().unwrap());
+            let older = older_row(cutoff.unwrap(), &cluster).unwrap();
+            assert_eq!(older.is_some(), is_wrong, "{events:?}");
+        }
     }
 }
