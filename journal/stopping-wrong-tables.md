@@ -49,7 +49,8 @@ Suspicion stops nothing, because people read these tables during incidents.
 | A restored topic that has then trimmed all that was copied | It is the same, byte for byte, as a healthy topic after a long outage. The user cannot vouch at `CREATE` that no restore will come. |
 | A copier restarts between the two changes of a shared key | The replaced row is only in its memory, so the deletion is merely rejected. |
 
-**The tests.** [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs) has each proof beside the healthy histories that resemble it, and the models assert that they never stop. [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py) runs on a real cluster.
+**The tests.** [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs) has each proof beside the healthy histories that resemble it, and the models assert that they never stop. [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py) runs on a real cluster. The Rust tests of the shards, the blocking snapshot, the NaN and the order of a truncation were seen to fail without their fixes. For the rest, the tester's scripts failed before and hold now.
+[`test_followed_model.py`](../tests/topics/test_followed_model.py) compares a real table with a model, and both its seeds fail on 0.2.0.
 
 **The cost.** Nearly every `CREATE TABLE` that names a topic needs one to four more options. Each snapshot costs one scan of the origins. A partial snapshot stops a healthy table, and so does the truncation of an empty source under its own versions. A table that has met a truncation scans its origins once whenever its copier starts.
 
