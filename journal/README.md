@@ -197,6 +197,7 @@ These twelve explain most of the design. Read them in this order.
 - [Stated limits of stored state, and why they remain](limits-that-remain.md)
 - [Freezing without waiting](freezing-without-waiting.md): reads of the disk that pause, and a steady pace.
 - [Restarting full workers](restarting-full-workers.md): why cells wait for their worker.
+- [Searches that go on while memory is full](searches-that-go-on.md): precision changes in place, and why the finest tally was the real harm.
 
 ### Upgrades and operation
 
@@ -501,6 +502,7 @@ These twelve explain most of the design. Read them in this order.
 - [Rising keys kept four bytes for each frozen row](bug-rising-keys.md)
 - [A slow worker was not replaced while it held two cells, or filled one](bug-slow-stand-in.md)
 - [One worker's loss ended the others, as they compared a table](bug-resync-holds-a-table.md)
+- [The overall top 50 stopped once memory was full](bug-top-n-stops-when-full.md)
 
 ### Fixed: suspension and sharing
 

@@ -48,6 +48,52 @@ In the stall, [a scan's reads](full-memory-top-n.md) block them. The log's trip 
 
 Opening the 400 subscriptions again took 1,808 ms at 214 s. A successor of the overall top 50 never opened. Reading all 10 GB of rows once on 32 cores would take about 0.3 s, and the 2 GB of segments from the disk 2 s.
 
+## After tuning
+
+[Reads that do not block, and a steady pace of freezing](freezing-without-waiting.md), then [searches that go on](searches-that-go-on.md). Each row is one exact run of the same command.
+
+| Build | p99, ms | Worst second, ms | Cores |
+|---|---|---|---|
+| Before | 43,263 | 53,247 | 11.8 |
+| Only the first change to searches | 2,399 | 4,671 | 12.0 |
+| Only the disk and the pace, for 315 s | 445 | 923 | 11.8 |
+| Both | 523 | 1,079 | 11.6 |
+
+So either removes the stall, and the searches show no gain of their own once the disk is quick. These runs had their segments in the kernel's cache, since the machine had memory to spare. This is the table of the last:
+
+| | minute 2: room | minute 4: full | minute 5 |
+|---|---|---|---|
+| Routers have the cut | 2, 9 | 3, 21 | 3, 14 |
+| They have routed it | 7, 22 | 8, 30 | 7, 24 |
+| Half the cells have applied it | 13, 28 | 16, 40 | 16, 36 |
+| 90% have | 19, 41 | 25, 59 | 25, 58 |
+| The last has | 25, 49 | 36, 136 | 35, 91 |
+| The first round's answers are in | 26, 50 | 39, 234 | 40, 102 |
+| The shared lane has published | 38, 81 | 58, 351 | 71, 217 |
+| Worker threads computing | 4.8 | 9.2 | 9.8 |
+| Queued for a core | 2.0 | 4.1 | 4.4 |
+| Blocked on the disk | 0 | 0 | 0 |
+
+Freezing now takes 0.45 cores, lookups and thawing 0.38, and checkpoints 0.49, [by call graphs](freezing-without-waiting.md#what-each-job-costs). Opening the 400 subscriptions again takes 382 ms.
+
+**What stands in the way** of a p99 of 250 ms is no longer waiting, but computing. Workers use twice the cores that they do with room, and subscriptions take 6.1 of their 10.5.
+From the last cell's applying until publishing, the median has grown from 13 ms to 36. [That page](searches-that-go-on.md#what-stands-in-the-way) says what the reads do. The second round is still there.
+
+## The other hard cases
+
+Each is one exact run on the same machine, with no request refused. The flags are in [`test_known_issues_full_size.py`](../tests/known_issues/test_known_issues_full_size.py), or differ from the main job's as stated.
+
+| Case | Build | p99, ms | Worst second, ms | The aim | What stands in the way |
+|---|---|---|---|---|---|
+| 20 full workers of 400 MiB | b4ab6cb2 | 975 | 2,319 | 250, and 1,000 | The median second has 88 ms with room, and 113 when full. The p99 is two spells: the move at 210 s, and the last six seconds. Neither was traced. |
+| Full, with each process restarted in turn | b4ab6cb2 | 2,687 | 4,767 | 2,000 in every second | Each restart costs 3.5 to 4.8 s, of which the recovery is 1.2. [Subscriptions then open again](restarting-full-workers.md) on its cells. Seconds are under 1 s again 4 s after the last. |
+| A range over tables | part way | 2,111 | 3,215 | 300, and 1,000 | [CPU time, in a flat profile](freezing-without-waiting.md#a-range-without-a-limit). |
+| A new cluster, with plain requests and all machines reporting | cc3e2ce2 | 739 | 763 | 1,000 in every second | Nothing. |
+| 1,000 workers | cc3e2ce2 | 871 | 1,319 | 400 | The cost for each cell. Routing ends 17 ms after the cut instead of 6, applying 61 instead of 19, and publishing 82 instead of 28. |
+| `peaks` at 20 million events a second | cc3e2ce2 | 20,607 | 21,375 | 1,000 | Intake, at 13 to 17 million a second. On average 3.4 of the log's threads were blocked on the one disk, which checkpoints share, and a cut took 29 ms instead of 2. Half the cores were idle. |
+
+Nothing was changed for the last four.
+
 ## On separate machines, with Kafka
 
 **The question:** is the p99 of `task_peaks` half of 0.2.0's there, young and full? One host has no network, and its brokers share a disk. The smallest cluster that has carried this feed is [that of earlier runs](machines-and-kafka.md#the-machines), with about 100 cores.

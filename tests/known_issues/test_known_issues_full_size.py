@@ -1,4 +1,4 @@
-"""The harder main view drifts in a long run at full size. See journal/bug-top-drifts.md."""
+"""The main job falls short in long or hard runs at full size. See journal/bug-top-drifts.md."""
 
 import json
 import os
@@ -20,3 +20,24 @@ def test_task_peaks_stays_fresh_for_fifteen_minutes(tmp_path):
     subprocess.run([BINARY, "bench", *flags, "--dir", tmp_path, "--json", tmp_path / "out.json"], check=True)
     report = json.loads((tmp_path / "out.json").read_text())
     assert report["exact"] and max(report["p99_ms"], report["worst_window_p99_ms"]) < 2000
+
+
+MAIN = "--feed lifecycle --retention 10s --view task_peaks --critical --workers 10"
+HARD_CASES = {
+    "full": f"{MAIN} --worker-threads 2 --seconds 330 -- --memory-limit-mib 400",
+    "restarts": f"{MAIN} --worker-threads 20 --seconds 540 --sick worker:restart@330 -- --memory-limit-mib 60",
+    "range": "--feed lifecycle --view both --workers 10 --worker-threads 20 --tables --range 2m --seconds 90",
+    "twenty": "--feed lifecycle --retention 5s --view peaks --workers 4 --worker-threads 5 --routers 8 --in-flight 256 --rate 20000000 --grow 10 --seconds 45",
+}
+
+
+@pytest.mark.skipif(not os.environ.get("SKEWPROOF_FULL_SIZE"), reason="it takes a release build and 32 idle cores: set SKEWPROOF_FULL_SIZE=1")
+@pytest.mark.xfail(reason="see journal/where-the-time-goes-when-full.md", strict=False)
+@pytest.mark.alone
+@pytest.mark.timeout(3600)
+@pytest.mark.parametrize("case", HARD_CASES)
+def test_no_second_is_stale(tmp_path, case):
+    common = "bench --sample-above 0 --check-rows 1000 --shift-every 30".split()
+    subprocess.run([BINARY, *common, "--dir", tmp_path, "--json", tmp_path / "out.json", *HARD_CASES[case].split()], check=True)
+    report = json.loads((tmp_path / "out.json").read_text())
+    assert report["exact"] and report["worst_second_p99_ms"] < 2000
