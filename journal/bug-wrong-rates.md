@@ -37,5 +37,7 @@ It costs three more sums for each series. [`test_rates_of_replicas.py`](../tests
 
 - **Replicas that overtake one another by nearly half the scrape interval,** or by over 10 s, look just like one sender that restarts. So does a counter in its first seconds.
 - **A scrape that is missed at one end of the interval.** Prometheus extrapolates by each end's distance, which changes with every millisecond. [A view knows only their sum](metrics-in.md#rates). The error stays within the stated 1.7 scrapes.
+- **A rate that 0.2.0 compiled may keep its old plan, and give wrong values.** A tester (a model) found two ways. If its stream's retention was altered, the upgrade does not recognise the window, and so does not widen it.
+  And a renewal that meets trimmed input only while it is built does not stop the view, since `is_beyond_renewal` looks only at what is known beforehand. The second has no test yet.
 
-Both have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py), and were seen to fail on 0.2.0.
+The others have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py), and were seen to fail on 0.2.0.

@@ -13,6 +13,7 @@
 | plans | embedded | a folder | It has only the views of `stored_plans.py`, and their input is trimmed. |
 | replacement | embedded | a folder | It has only the definitions of `stored_replacement.py`. |
 | metrics | embedded | a folder | It has only a stream of metrics, and a rate over its whole window. |
+| kept-metrics | embedded | a folder | Only by name, for format 27. It is `metrics`, with a longer retention. |
 | taken-over | embedded | a folder | Only by name, for format 27. It goes on with `26-replacement`. |
 | sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
@@ -83,10 +84,12 @@ def write(kind: str, directory: Path) -> Facts:
         with Cluster(directory / "cluster", *FLAGS, workers=3) as cluster:
             stored_doubles.fill_wide(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
-    if kind == "metrics":
+    if kind in ("metrics", "kept-metrics"):
         with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
             cluster.sql("CREATE STREAM samples WITH (metrics = '5 minutes')")
             cluster.sql("CREATE MATERIALIZED VIEW rates AS SELECT value FROM rate(samples, 'n', INTERVAL '5 minutes')")
+            if kind == "kept-metrics":
+                cluster.sql("ALTER STREAM samples_sent SET (retention = '1 hour')")
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=False, pings=[])
     if kind == "taken-over":
         with unpacked("26-replacement", directory) as stored, stored.cluster as cluster:
