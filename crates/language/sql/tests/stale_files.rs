@@ -45,3 +45,23 @@ fn a_with_query_that_has_the_old_name_hides_no_renaming() {
     assert!(needed(&mended).unwrap().is_empty());
     assert_eq!(needed(&mended.replace("> 0", "> 1")).unwrap().len(), 1);
 }
+
+#[test]
+fn a_file_moves_no_view_to_the_column_that_has_taken_a_renamed_ones_name() {
+    let view = "CREATE MATERIALIZED VIEW total AS SELECT sum(amount) AS c FROM s";
+    let mut catalog = Catalog::default();
+    let script = format!(
+        "CREATE STREAM s (amount INT); {view};
+         ALTER STREAM s RENAME amount TO cents; ALTER STREAM s ADD amount INT"
+    );
+    catalog.apply_all(&script).unwrap();
+    let needed = |file: &str| statements_for(&catalog, file, |_| true, || Ok(()));
+    let refusal = needed(view).expect_err("the file is stale");
+    assert!(refusal.message.contains("was called \"amount\""));
+    assert!(needed(&view.replace("amount", "cents")).unwrap().is_empty());
+    let both = view.replace("amount", "cents + amount");
+    assert_eq!(needed(&both).unwrap().len(), 1);
+    let dumped = &catalog.view("total").unwrap().sql;
+    assert!(needed(dumped).unwrap().is_empty());
+    assert_eq!(needed(&view.replace("sum", "max")).unwrap().len(), 1);
+}

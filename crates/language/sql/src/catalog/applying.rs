@@ -11,7 +11,7 @@ use super::destination::shown;
 use super::former_names::with_former_names;
 use super::outdated::{replacing_text, widened};
 use super::stream_text::StreamText;
-use super::unedited::{Likeness, Sources, likeness};
+use super::unedited::{Likeness, Sources, likeness, missed_renaming};
 use super::{Catalog, Define, PlainText, SinkStatement, view_definition};
 use crate::definition::{Definition, ViewDefinition};
 use crate::{
@@ -126,12 +126,19 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
 }
 
 /// Fails if the view `stored` would give up a stream or a table, for whatever has taken an earlier name of that.
-/// Its `file` has then missed a `RENAME TO`, and the view might never get its rows back.
+/// Its `file` has then missed a `RENAME TO`, and the view might never get its rows back. The same goes for a column.
 fn check_names(
     catalog: &Catalog,
     stored: &ViewDefinition,
     file: &ViewDefinition,
 ) -> Result<(), SqlError> {
+    if let Some((old, now)) = missed_renaming(catalog, stored, file) {
+        let why = format!(
+            "it reads the column \"{now}\", which was called \"{old}\", and its file still has that name. \
+             Give the file the present one. If the view should read the new \"{old}\", run CREATE OR REPLACE yourself"
+        );
+        return Err(SqlError::new("55000", why));
+    }
     let (before, after) = (Sources::of(&stored.query), Sources::of(&file.query));
     for given_up in before.names.difference(&after.names) {
         let Some(stream) = catalog.stream(given_up) else {

@@ -76,6 +76,40 @@ pub(super) fn likeness(
     }
 }
 
+/// The earlier and the present name of a column, if another has taken the earlier, and `file` means the `stored` view
+/// only by the names from before that.
+pub(super) fn missed_renaming(
+    catalog: &Catalog,
+    stored: &ViewDefinition,
+    file: &ViewDefinition,
+) -> Option<(String, String)> {
+    let (pins, used) = (
+        Pins::of(catalog, &stored.query),
+        Sources::of(&file.query).columns,
+    );
+    let missed = pins.lists.iter().find_map(|(stream, list)| {
+        let columns = catalog.streams[stream].declared_columns();
+        list.iter().find(|(old, now)| {
+            old != now
+                && used.contains(&(old.clone(), false))
+                && columns.iter().any(|it| it.name == *old)
+        })
+    })?;
+    let mut as_before = file.clone();
+    for (name, list) in &pins.lists {
+        let item =
+            |(old, now): &(String, String)| (old.clone(), Some(ast::Expr::Identifier(quoted(now))));
+        redirect(
+            &mut as_before.query,
+            name,
+            name,
+            Some(&Vec::from_iter(list.iter().map(item))),
+        );
+    }
+    let is_edited = |file| likeness(catalog, stored, file) == Likeness::Edited;
+    (is_edited(file) && !is_edited(&as_before)).then(|| missed.clone())
+}
+
 /// The names that a query may use for relations and for columns, apart from those in its pins' lists.
 #[derive(Default)]
 pub(super) struct Sources {
@@ -179,6 +213,8 @@ struct Pins<'a> {
     widths: BTreeMap<String, usize>,
     /// The old and the present name of each pinned column that has been renamed.
     renamed: BTreeSet<(String, String)>,
+    /// The same for all the columns of each stream's widest pin, in order.
+    lists: BTreeMap<String, Vec<(String, String)>>,
     /// The names of all the outputs that are written out.
     outputs: BTreeSet<String>,
 }
@@ -189,6 +225,7 @@ impl<'a> Pins<'a> {
             catalog,
             widths: BTreeMap::new(),
             renamed: BTreeSet::new(),
+            lists: BTreeMap::new(),
             outputs: BTreeSet::new(),
         };
         let ControlFlow::Continue(()) = walk::nodes(query, &mut pins);
@@ -232,10 +269,13 @@ impl ast::Visitor for Pins<'_> {
             && let Some(stream) = self.catalog.stream(&relation)
         {
             let width = self.widths.entry(stream.name.clone()).or_default();
-            for (old, now) in items
-                .into_iter()
-                .filter_map(|(old, it)| Some((old, syntax::bare_name(it)?)))
-            {
+            let named = |(old, it)| Some((old, syntax::bare_name(it)?));
+            let list = Vec::from_iter(items.into_iter().filter_map(named));
+            let widest = self.lists.entry(stream.name.clone()).or_default();
+            if list.len() > widest.len() {
+                widest.clone_from(&list);
+            }
+            for (old, now) in list {
                 let place = stream
                     .declared_columns()
                     .iter()
