@@ -11,12 +11,17 @@ use skewproof_control::{
 use skewproof_hypercube::{StoredCell, StoredRows};
 use skewproof_join::join_graph;
 use skewproof_net::{Heartbeat, NodeReport, Outcome, SourceReport, Usage, ViewWork};
+use skewproof_query::Replicas;
 
 use super::Decider;
 use crate::Policy;
+use crate::building::builds;
 use crate::building::controller::Stability;
+use crate::building::placement::CellCounts;
+use crate::building::space::Space;
 use crate::building::views::Views;
 use crate::detecting::liveness::Liveness;
+use crate::detecting::suspects::Suspects;
 use crate::nodes::room::Room;
 use crate::remedies::overflows::Remedy;
 
@@ -407,4 +412,52 @@ fn large_recoveries_take_turns_on_a_worker_but_critical_and_small_ones_do_not_wa
     lead(&mut decider, &mut state, 2, true);
     let layout = &state.layout;
     assert!((layout.views.values()).all(|it| it.serving().is_some_and(|it| layout.is_whole(it))));
+}
+
+#[test]
+fn second_copies_wait_until_the_first_have_been_measured() {
+    let mut state = ControlState::default();
+    let definitions = [
+        "CREATE STREAM s (k INT)",
+        "CREATE MATERIALIZED VIEW v WITH (replicas = 2) AS SELECT k FROM s",
+    ];
+    for (id, sql) in (0..).zip(definitions) {
+        let command = skewproof_define::command(&state, sql).expect(sql);
+        append(&mut state, Entry::Command { id, command });
+    }
+    let mut decider = Decider::new(node(Role::Coordinator), Policy::default(), 1);
+    (0..2).for_each(|_| lead(&mut decider, &mut state, 1, true));
+    let view = state.catalog.view("v").expect("it is defined").id;
+    let from = state.layout.views[&view]
+        .serving()
+        .expect("it is built")
+        .from;
+    let mut add_copies = |version| {
+        let other = Node {
+            address: "other".into(),
+            incarnation: 2,
+            ..node(Role::Worker)
+        };
+        let member = Member {
+            node: other,
+            joined: 0,
+            draining: false,
+        };
+        Arc::make_mut(&mut state.layout).workers.insert(99, member);
+        let mut liveness = Liveness::default();
+        let mut report = report(&state, ViewId::MAX);
+        (report.memory_limit, report.views[0].version) = (Some(1 << 30), version);
+        liveness.hear(Heartbeat {
+            node: node(Role::Worker),
+            beat: 0,
+            usage: Usage::default(),
+            report,
+        });
+        let layout = &state.layout;
+        let mut loads = CellCounts::new(layout, &Suspects::new(layout, &liveness));
+        (loads.space, loads.replicas) = (Space::new(layout, &liveness), Replicas::Two);
+        let grid = layout.views[&view].serving().expect("it is built");
+        builds::even_out(&state, &mut loads, view, grid).is_some()
+    };
+    assert_eq!([from - 1, from].map(&mut add_copies), [false, true]);
 }

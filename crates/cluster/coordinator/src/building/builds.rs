@@ -18,7 +18,7 @@ use skewproof_control::{
 use skewproof_hypercube::{CellIndex, Proposal};
 use skewproof_join::cells_to_rebuild;
 use skewproof_net::{Outcome, SourceReport};
-use skewproof_query::View;
+use skewproof_query::{Replicas, View};
 
 use crate::building::placement::CellCounts;
 use crate::building::restores::{NewCells, from_checkpoint, needed_manifests};
@@ -478,6 +478,9 @@ pub fn even_out(
     view: ViewId,
     grid: &Grid,
 ) -> Option<Change> {
+    if loads.replicas == Replicas::Two && loads.space.awaits_sizes(view) {
+        return None;
+    }
     let mut places = loads.spread(grid.cells.len(), Some(grid))?;
     let mut moves_left = MIN_MOVES_AT_ONCE.max(grid.cells.len() / CELLS_FOR_EACH_MOVE);
     for (place, cell) in places.iter_mut().zip(&grid.cells) {

@@ -33,6 +33,8 @@ struct ViewSize {
     cells: Vec<f64>,
     /// Whether it has lost all its cells, and with them the figures of its size.
     is_unknown: bool,
+    /// Whether the workers of its serving cells have all reported since those took over.
+    is_measured: bool,
 }
 
 impl ViewSize {
@@ -56,6 +58,10 @@ impl ViewSize {
             cells: cells.map(|cell| size(cell.worker)).collect(),
             held,
             is_unknown: grid.is_none() && deployment.emptied_at > 0,
+            is_measured: grid.is_none_or(|grid| {
+                let is_current = |work: &&ViewWork| work.cells > 0 && work.version >= grid.from;
+                (grid.cells.iter()).all(|it| reports.get(&it.worker).is_some_and(is_current))
+            }),
         }
     }
 
@@ -108,6 +114,11 @@ impl Space {
         for worker in workers {
             self.free.entry(worker).and_modify(|free| *free -= each);
         }
+    }
+
+    /// Whether it is too early to tell if more copies of the view's cells would fit.
+    pub fn awaits_sizes(&self, view: ViewId) -> bool {
+        !self.free.is_empty() && self.views.get(&view).is_some_and(|it| !it.is_measured)
     }
 
     /// The budget for more copies of the view's serving cells.
