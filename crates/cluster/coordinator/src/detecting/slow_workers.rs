@@ -25,8 +25,10 @@ use crate::nodes::room::Room;
 const TIMES_LATER: f64 = 3.0;
 /// It uses at most this many times the usual CPU time.
 const TIMES_THE_WORK: f64 = 1.5;
-/// One with a new or a second cell uses at most this part of what a peer has used, or of a core.
+/// One with a new or a second cell uses at most this part of what a peer has used.
 const PART_OF_PROVEN_CPU: f64 = 0.6;
+/// No more than this part of a core counts as proof. One that gets near it may only be waiting, or on a busy host.
+const MOST_PROVEN_CPU: f64 = 0.4;
 /// A peer's use is half forgotten after this long.
 const PROOF_HALF_LIFE: Duration = Duration::from_secs(1800);
 /// The usual one is busy for at most this part of the time, so it could take a second cell.
@@ -160,7 +162,10 @@ impl SlowWorkers {
         let kept = 0.5_f64.powf(period.div_duration_f64(PROOF_HALF_LIFE));
         let proven = |(node, pace): &(Node, Pace)| {
             let before = self.proven_cpu.get(&node.process().1).unwrap_or(&0.0);
-            (node.process().1, pace.cpu.max(before * kept).min(1.0))
+            (
+                node.process().1,
+                pace.cpu.max(before * kept).min(MOST_PROVEN_CPU),
+            )
         };
         self.proven_cpu = paces.iter().map(proven).collect();
     }

@@ -78,7 +78,11 @@ impl Farewells {
             return std::mem::take(&mut self.damage);
         }
         for stop in self.stops.values_mut() {
-            stop.step = stop.next_step(state, now < stop.since + timing::STOP_PREPARED_FOR);
+            let is_patient = now < stop.since + timing::STOP_PREPARED_FOR;
+            if !is_patient && stop.step == Step::ReadingBack {
+                tracing::warn!("a stopping worker's cells have been read back only in part");
+            }
+            stop.step = stop.next_step(state, is_patient);
             if matches!(stop.step, Step::ReadingBack | Step::AwaitingBuilds) {
                 stop.saved_after = state.head();
             }
