@@ -12,6 +12,6 @@ That is exact, since weights add in any order and nobody reads the cell meanwhil
 | Net fingerprints in place of rows | It still grows with the table. |
 | Spill the netting to the disk, by hash | It joins no row twice, and so is faster. But it is a second way to freeze rows, with its own handling of a full or lost disk. |
 
-**Test.** [`resync_tests.rs`](../crates/cluster/worker/src/resync_tests.rs). In the tester's script, workers now peak at 274 MiB under a ceiling of 420, and the view is back in 26 s.
+**Test.** [`resync_tests.rs`](../crates/cluster/worker/src/resync_tests.rs), which fails without the bound. In the tester's script, workers now peak at 274 MiB under a ceiling of 420, and the view is back in 26 s.
 
 **Cost.** A cell with frozen rows joins most of its sources' rows twice in a resync.

@@ -14,5 +14,5 @@
 
 ## What remains
 
-The reproduction still fails. The view is now built with one copy, but `even_out` adds the second copies in the same second, and they overflow as before.
-By reading, its workers have yet to report the new cells' sizes then, so it should wait for those reports.
+The view was then built with one copy, but `even_out` added the second copies in the same second, and they overflowed as before. It now waits until the workers have reported the new cells' sizes.
+`second_copies_wait_until_the_first_have_been_measured` fails without that. The reproduction has not been run since.

@@ -11,6 +11,12 @@ If the store itself fails, the worker hands its cells over after all, however fu
 That made the whole checkpoint unusable, so the view was suspended, which dropped the other cell, whose rows were in no good checkpoint. A crash could do the same.
 A recovery that has nothing else now tries a misread checkpoint, and gives it up only if the parts that it needs read wrongly.
 
-**Tests.** The simulator's [`full`](../crates/testing/simulator/src/full.rs) damages the store before each stop, or takes it away. It failed without the second fix. The tester's script holds.
+**Tests.** The simulator's [`full`](../crates/testing/simulator/src/full.rs) damages the store before each stop, or takes it away. It was seen to fail without the reading back, without the hand-over, and without the second fix. The tester's script holds.
 
-**Cost.** The leader reads the stopping process's share of the store once, unless the log still has all its input. Reading back ends after 35 s, so a share of more than some tens of gigabytes is checked only in part.
+**Cost.** The leader reads the stopping process's share of the store once, unless the log still has all its input.
+
+## What remains
+
+Reading back ends after 35 s, since a supervisor kills the worker soon after its minute. A second tester (a model) showed with a slow store that damage in the rest still loses the view. At 100 MB a second, that begins at 3.5 GB for each process. The leader now warns of it.
+
+Handing the cells over instead would not help: a move reads the same segments, and would bring back the collapse for every large cluster. The cure to try is to keep a worker's segments on its disk through a restart, and to fall back on them.
