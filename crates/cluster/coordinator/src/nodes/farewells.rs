@@ -10,8 +10,8 @@
 //! The worker is then evicted, and exits. A checkpoint is made of its base and of parts that are read back as they are
 //! written, so the last one is as sound as the one that was read.
 //!
-//! If the store fails while the worker may have some view's only copy, it is *stranded*. It then hands its cells over
-//! after all, whatever that costs the others.
+//! If the store fails, or is too slow to be read back, while the worker may have some view's only copy, it is
+//! *stranded*. It then hands its cells over after all, whatever that costs the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -23,6 +23,9 @@ use skewproof_control::{
 
 use crate::building::restores;
 use crate::storage::read_back::{Outcome, Request};
+
+/// About the most saved bytes that a process could still export once reading back has been given up.
+const MOST_EXPORTED_BYTES: u64 = 1 << 30;
 
 /// By the incarnation of the process.
 #[derive(Default)]
@@ -81,6 +84,10 @@ impl Farewells {
             let is_patient = now < stop.since + timing::STOP_PREPARED_FOR;
             if !is_patient && stop.step == Step::ReadingBack {
                 tracing::warn!("a stopping worker's cells have been read back only in part");
+                let doubts = stop.doubts(state);
+                if !doubts.is_empty() {
+                    return doubts;
+                }
             }
             stop.step = stop.next_step(state, is_patient);
             if matches!(stop.step, Step::ReadingBack | Step::AwaitingBuilds) {
@@ -151,6 +158,24 @@ impl Stop {
                 && (state.checkpoints.trusted(Subject::View(view.view.id))).is_some()
                 && !state.can_replay(&view.view)
         })
+    }
+
+    /// Puts the checkpoints that were not read back in doubt, which strands it. That is of no use unless its cells
+    /// can be exported in the time that is left.
+    fn doubts(&self, state: &ControlState) -> Vec<Change> {
+        let (mut doubts, mut bytes) = (Vec::new(), 0);
+        for view in self.unread(state) {
+            let subject = Subject::View(view.view.id);
+            if let Some((saved, grid)) = state.checkpoints.trusted(subject).zip(view.serving()) {
+                let own = (grid.cells.iter()).filter(|it| self.workers.contains(&it.worker));
+                bytes +=
+                    saved.views[&view.view.id].bytes / grid.cells.len() as u64 * own.count() as u64;
+                let distrust = CheckpointChange::Distrust(subject, saved.version);
+                doubts.push(Change::Checkpoints(distrust));
+            }
+        }
+        doubts.retain(|_| bytes <= MOST_EXPORTED_BYTES);
+        doubts
     }
 
     /// Once it is no longer `patient`, there is time only for the last checkpoint.
