@@ -15,4 +15,4 @@
 ## What remains
 
 The view was then built with one copy, but `even_out` added the second copies in the same second, and they overflowed as before. It now waits until the workers have reported the new cells' sizes.
-`second_copies_wait_until_the_first_have_been_measured` fails without that. The reproduction has not been run since.
+`second_copies_wait_until_the_first_have_been_measured` fails without that. The reproduction is a race, and held in its one run since.

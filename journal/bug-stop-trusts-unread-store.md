@@ -17,6 +17,8 @@ A recovery that has nothing else now tries a misread checkpoint, and gives it up
 
 ## What remains
 
-Reading back ends after 35 s, since a supervisor kills the worker soon after its minute. A second tester (a model) showed with a slow store that damage in the rest still loses the view. At 100 MB a second, that begins at 3.5 GB for each process. The leader now warns of it.
+Reading back ends after 35 s, since a supervisor kills the worker soon after its minute. A second tester (a model) showed with a slow store that damage in the rest still lost the view.
+The unread checkpoints are now put in doubt then, so the cells are exported. That tester's script, `stop_skips_read_back`, failed without this and holds with it. No Rust test forces it.
 
-Handing the cells over instead would not help: a move reads the same segments, and would bring back the collapse for every large cluster. The cure to try is to keep a worker's segments on its disk through a restart, and to fall back on them.
+**That is done only for up to 1 GiB of saved rows in a process.** More could not be exported in the time that is left, and trying would bring back the collapse for every large cluster. The leader then only warns.
+At 100 MB a second, that begins at 3.5 GB. The cure to try is to keep a worker's segments on its disk through a restart, and to fall back on them.
