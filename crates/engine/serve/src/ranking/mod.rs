@@ -6,6 +6,7 @@
 //! | `score` | a double that approximates a rank's first term |
 //! | `scorer` | scores of a cell's entries, and bounds on them from the root factor alone |
 //! | `pass` | one pass over a cell's changes that finds the entries whose bounds matter |
+//! | `moves` | the entries that have only frozen, and that a pass can leave out |
 //! | `reminders` | the entries that a pass must offer again after small changes, and when |
 //! | `tally` | bounds on sums and counts that are spread over several cells |
 //! | `mirror` | the factors of a crowd's sums, which the gateway multiplies |
@@ -13,6 +14,7 @@
 mod extremes;
 mod interest;
 pub(crate) mod mirror;
+mod moves;
 mod pass;
 pub(crate) mod rank;
 mod reminders;

@@ -49,6 +49,7 @@ use skewproof_query::Function;
 
 use super::extremes::Extremes;
 use super::interest::{Want, add_ids_that_may_matter, add_wanted_ids};
+use super::moves::{Ids, drop_unseen};
 use super::reminders::{Agenda, Reminders};
 use super::scorer::band_top;
 use super::{Ranked, Ranking, Scales, Scorer};
@@ -114,6 +115,12 @@ pub struct ChangeFilter {
     pub rankings: Vec<Ranking>,
     /// The aggregates, as bits, of which the observer is told whether they have changed.
     pub compared: u64,
+    /// Whether entries that have [only frozen](super::moves) may be left out. No scan may then be under way.
+    pub(crate) drops_moves: bool,
+    /// The hot ids of those that the last pass left out. They may go to other keys.
+    pub(crate) vacated: Vec<u32>,
+    /// The hot entries that the observer has been shown.
+    shown: Ids,
     reminders: Agenda,
     scales: Scales,
     /// Whether some ranking needs them.
@@ -245,6 +252,10 @@ impl ChangeFilter {
             changed: reading.changed_ids(old),
             ..Offers::default()
         };
+        if self.drops_moves && !self.wants_all {
+            self.vacated = drop_unseen((old, reading), &self.shown, &mut offers.changed);
+            (self.vacated.iter()).for_each(|&id| self.scales.note(id, f32::INFINITY));
+        }
         for side in 1..reading.factors() {
             let wants_all = self.wants_all || measures.iter().any(|measure| measure.factor == side);
             let matters = |before, after| wants_all || (falls_matter && after < before);
@@ -424,6 +435,7 @@ impl ChangeFilter {
             if reading.ids_can_empty() {
                 for position in rows.empty_positions() {
                     self.scales.note(ids[position], f32::INFINITY);
+                    self.shown.remove(ids[position]);
                     observer.forget_id(rows, position);
                 }
             }
@@ -447,6 +459,7 @@ impl ChangeFilter {
             absent.extend(unseen.by_ref().take_while(|&id| id != entry.id()));
             let scale = entry.rows().skip(1).map(band_top).product();
             self.scales.note(entry.id(), round_up(scale));
+            self.shown.insert(entry.id());
             let reminders = match before.as_ref().and_then(|it| it.same_in(entry)) {
                 Some(same) => observer.observe_again(entry, same),
                 None => observer.observe(entry),

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 
 use skewproof_join::Reading;
 
-use super::{OPEN, Responder, find_watch};
+use super::{OPEN, Responder, SCANNING, find_watch};
 use crate::cell::directory::Directory;
 use crate::cell::dispatch::{Pass, RemindAll};
 use crate::cell::gathering::Gathering;
@@ -194,8 +194,15 @@ impl Responder {
                 watch.update_bases(local, dirty);
             }
         }
+        self.filter.drops_moves = self.watches[SCANNING].is_empty() && !local.has_distinct();
         let pass = Pass::new(local, &mut self.watches, &mut self.followed, dirty);
-        self.filter.changes(old, local.reading, &pass)
+        let offers = self.filter.changes(old, local.reading, &pass);
+        let vacated = std::mem::take(&mut self.filter.vacated);
+        if !(vacated.is_empty() || self.filter.rankings.is_empty()) {
+            let watches = self.watches.iter_mut().flat_map(|it| &mut it.watches);
+            (watches.flatten()).for_each(|watch| watch.forget_skip_bounds(&vacated));
+        }
+        offers
     }
 
     /// Has every watch judge these entries afresh, since their groups may span other cells than before.
@@ -220,7 +227,7 @@ impl Responder {
             .extend((!keys.is_empty()).then_some((id, keys)));
         ids.dedup();
         if let Some(watch) = find_watch(&mut self.watches, id) {
-            ids.iter().for_each(|&id| watch.forget_skip_bound(id));
+            watch.forget_skip_bounds(&ids);
         }
         let mut offers = Offers::of_changed(ids);
         let pass = Pass::new(

@@ -275,11 +275,11 @@ impl Watch {
         }
     }
 
-    /// Has it look at an id again, whose group has begun or ceased to be mirrored.
-    pub fn forget_skip_bound(&mut self, id: u32) {
-        self.ceilings
-            .iter_mut()
-            .for_each(|it| it.forget_skip_bound(id));
+    /// Has it look at some ids again, whose groups have begun or ceased to be mirrored, or have left them.
+    pub fn forget_skip_bounds(&mut self, ids: &[u32]) {
+        if let Some(ceilings) = &mut self.ceilings {
+            ids.iter().for_each(|&id| ceilings.forget_skip_bound(id));
+        }
     }
 
     fn observe_scored(
