@@ -76,3 +76,18 @@ We rejected on paper following the nominees of the first 90% of cells while the 
 - **A new top-N by a count reads every frozen row**, once for a threshold and once for each precision that it tries. In the model that took 33 to 40 s of the cells' time for 255 s of the feed, and it grows with the view.
 - **`count(*)` over frozen groups that span cells** took 764 s of the cells' time in the same model, and read 18 million blocks. Each pass for half a million parts reads the whole view again. We did not change that.
 - Nothing was done about the cost for each cell of a round, which a thousand workers show.
+
+## Leaving out the rows that only freeze
+
+A pass now [leaves out](../crates/engine/serve/src/ranking/moves.rs) an entry that has frozen unchanged, unless some watch has been shown it. That came after the runs above, and **has not been timed at full size**.
+
+    dashboards --feed lifecycle --shift-every 30 --loaded 70 --versions 250 --version-ms 50 --hot-mib 12 --cells 10 --rate 100000 --shrink 20 --no-reads \
+        --only "machine_id =" --only "max_cpu DESC LIMIT 50" --only matches
+
+These are ms of thread CPU time without it and with it, from one pair of runs side by side on a busy host, in a build with assertions.
+
+| Dashboards | All cells, mean | The slowest cell, p99 | The slowest cell, at most |
+|---|---|---|---|
+| Machines' panels | 5.1, 5.0 | 2.5, 2.2 | 10.4, 2.6 |
+| The top 50 by `max_cpu` | 3.2, 2.7 | 3.3, 1.0 | 4.0, 1.2 |
+| The top 50 by `matches` | 7.3, 7.0 | 3.5, 2.2 | 4.4, 2.8 |

@@ -267,3 +267,24 @@ fn many_frozen_slices_are_opened_over_several_versions() {
         assert_eq!(panel.read(), sorted(world.expected(&panel.sql)));
     }
 }
+
+#[test]
+fn rows_that_no_subscription_has_seen_are_not_read_back_when_they_freeze() {
+    let mut world = World::new("SELECT g, k, max(x) AS most FROM a JOIN c ON g = cg GROUP BY g, k");
+    let disk = Disk::default();
+    world.grid.cells[0].use_shelf(Arc::new(disk.clone()));
+    world.insert("c", (0..10).map(|g| vec![Value::Int(g); 2]).collect());
+    world.insert("a", (0..2000).map(|k| record(k, k % 10, 0, k)).collect());
+    let mut panel = world.subscribe("SELECT * FROM v WHERE g = 10");
+    world.publish();
+    let cell = &mut world.grid.cells[0];
+    cell.set_cache_bytes(0);
+    cell.begin_freezing(1.0);
+    cell.freeze(usize::MAX);
+    assert!(cell.frozen_size().rows >= 2000);
+    world.grid.seal(1);
+    disk.0.lock().expect("no panic").clear();
+    world.grid.advance(&mut world.standing).expect("no faults");
+    assert!(disk.0.lock().expect("no panic").is_empty());
+    assert!(panel.read().is_empty());
+}
