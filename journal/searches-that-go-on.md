@@ -76,3 +76,5 @@ We rejected on paper following the nominees of the first 90% of cells while the 
 - **A new top-N by a count reads every frozen row**, once for a threshold and once for each precision that it tries. In the model that took 33 to 40 s of the cells' time for 255 s of the feed, and it grows with the view.
 - **`count(*)` over frozen groups that span cells** took 764 s of the cells' time in the same model, and read 18 million blocks. Each pass for half a million parts reads the whole view again. We did not change that.
 - Nothing was done about the cost for each cell of a round, which a thousand workers show.
+
+Commit e828a90a has a trial that leaves rows which have only frozen out of a pass. In a small model, the slowest cell's worst version fell from 4 to 10 ms to 1 to 3. It lacks a test of reused ids, and a run at full size.

@@ -76,7 +76,10 @@ So either removes the stall, and the searches show no gain of their own once the
 
 Freezing now takes 0.45 cores, lookups and thawing 0.38, and checkpoints 0.49, [by call graphs](freezing-without-waiting.md#what-each-job-costs). Opening the 400 subscriptions again takes 382 ms.
 
-**What stands in the way** of a p99 of 250 ms is no longer waiting, but computing. Workers use twice the cores that they do with room, and subscriptions take 6.1 of their 10.5.
+On a quicker and steadier machine, with all changes merged and nothing traced, [three runs](../docs/performance.md#with-full-memory) had a p99 of 191, 196 and 515 ms. The third lost 427 s of CPU time to its host, and its worst second came before any row froze.
+Their median second had 124 to 145 ms with room, and 170 to 185 when full. Those of 7deaab8c had 135 to 157, and 357 to 436. We did not time the same build with no limit on memory, so we cannot say how many more cores a full run takes.
+
+**What stands in the way** of a p99 of 250 ms on the slower machine is no longer waiting, but computing. Workers use twice the cores that they do with room, and subscriptions take 6.1 of their 10.5.
 From the last cell's applying until publishing, the median has grown from 13 ms to 36. [That page](searches-that-go-on.md#what-stands-in-the-way) says what the reads do. The second round is still there.
 
 ## The other hard cases
@@ -97,3 +100,30 @@ Nothing was changed for the last four.
 ## On separate machines, with Kafka
 
 **The question:** is the p99 of `task_peaks` half of 0.2.0's there, young and full? One host has no network, and its brokers share a disk. The smallest cluster that has carried this feed is [that of earlier runs](machines-and-kafka.md#the-machines), with about 100 cores.
+
+**It is not, and no gain has been shown.** These were 29 virtual machines that nobody picked: three brokers, three gateways, ten of workers and two of MinIO with 4 cores each, four routers and four senders with 2, two coordinators with 1, and the benchmark's with 8.
+The runs are in order, each on new nodes, with `--load-machines 5 --critical --retention 10s` and the main job's feed. All were exact, and none had a request refused.
+
+| Build | Run | Median, ms | p99, ms | The log's floor: median, p99 |
+|---|---|---|---|---|
+| b4ab6cb2 | young, 45 s | 1,015 | 3,471 | 171, 591 |
+| 7deaab8c | young, 45 s | 999 | 3,183 | 79, 163 |
+| b4ab6cb2 | young, 62 s, traced | 715 | 1,647 | 178, 459 |
+| b4ab6cb2 | full, 330 s, 60 MiB | 429 | 1,847 | 69, 253 |
+
+**What stands in the way** on these machines is their hosts. In the traced run, brokers had 31% of their cores' time stolen, and gateways 25%. This is its table, from [`time_table.py`](../benchmarks/time_table.py).
+
+| ms after the cut: median, p99 | Half the machines | 90% | The last |
+|---|---|---|---|
+| Routers have the cut and its records | 127, 276 | 138, 282 | 138, 282 |
+| They have routed them | 136, 288 | 150, 316 | 150, 316 |
+| All of a machine's cells have applied them | 155, 343 | 175, 364 | 198, 389 |
+| Gateways have the first round's answers | 197, 431 | 229, 469 | 229, 469 |
+| They have published | 276, 599 | 349, 715 | 349, 715 |
+
+Workers were idle for 67% of the time. Until 90% of them had applied a version, 79% of their wait was for its cut to cross the log. In two thirds of the slowest tenth of versions the time was lost in the second round and publishing, on a gateway that had half its cores stolen.
+An answer's wait for a marker took 113 ms at the median, and [fences](fences.md) have taken that out of staleness. But an entry was 190 to 334 ms old at its cut.
+
+The floor's probe took twice as long beside the two young runs of the new build as beside the old, but not beside its full run. So that is probably the hosts. In the full run no dashboard stopped, and the worst second had 3,215 ms.
+
+Two earlier runs were spoiled, because the senders had their default rate and the reference did not. An earlier full run kept up with the feed, but we ended it while it checked its answers. That left no time for a full run of 7deaab8c.
