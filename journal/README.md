@@ -298,6 +298,7 @@ These twelve explain most of the design. Read them in this order.
 [Known issues](../docs/known-issues.md) says what is left of each.
 
 - [An `UPDATE` just after `SET` or `RESET` can be undone](bug-update-just-after-set.md)
+- [Workers keep a fifth more memory after one has been killed](bug-memory-after-a-kill.md)
 - [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
 - [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
