@@ -14,4 +14,4 @@
 
 So most of the step is old, and about 14 MiB came between those commits. The suspects are the stacks on which reads now [pause for the disk](freezing-without-waiting.md), and the larger batches of [a recovery](restarting-full-workers.md).
 
-**The test.** It counts as an expected failure if it passes that bound, once all its other checks have held. It still fails if memory grows by as much after the middle third. Take that exception out with the fix.
+**The test.** That one, which fails now and then until this is fixed. There is no expected failure for it.

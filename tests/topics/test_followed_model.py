@@ -27,8 +27,6 @@ class Model:
         self.rows: dict[int, int] = {}
         # The values of v that each key may have since a statement wrote it. None stands for no row.
         self.edits: dict[int, set[int | None]] = {}
-        # The keys that were updated just after a `SET` or a `RESET`, whose reading may not have begun.
-        self.exposed: set[int] = set()
 
     def change(self, keys: list[int], deletions: float = 0.2) -> None:
         messages: list[list[tuple[object, object]]] = [[] for _ in range(PARTITIONS)]
@@ -51,12 +49,11 @@ class Model:
         first = KEYS + self.changes
         self.change([self.draw.choice([self.draw.randrange(KEYS), first + turn]) for turn in range(size)])
 
-    def edit(self, cluster: Cluster, table: str, follows_set: bool) -> None:
+    def edit(self, cluster: Cluster, table: str) -> None:
         keys = self.draw.sample(sorted(self.rows.keys() - self.edits.keys()), 20)
         cluster.sql(f"UPDATE {table} SET v = -1, version = version + 1 WHERE id IN {tuple(keys[:10])}")
         cluster.sql(f"DELETE FROM {table} WHERE id IN {tuple(keys[10:])}")
         self.edits |= {key: {-1} for key in keys[:10]} | {key: {None} for key in keys[10:]}
-        self.exposed |= set(keys[:10] if follows_set else [])
 
     def allow_repeats(self) -> None:
         """Declaring anew how a topic is read may overwrite an update, but brings no deleted row back."""
@@ -68,10 +65,7 @@ class Model:
         cluster.await_rows(f"SELECT v FROM {table} WHERE id < 0 ORDER BY id", [(self.rows[-2],), (self.rows[-1],)], gateway)
         found = {key: values for key, *values in cluster.sql(f"SELECT id, {', '.join(columns)} FROM {table}", gateway=gateway)}
         for key, allowed in self.edits.items():
-            value = found.pop(key, [None])[0]
-            if value not in allowed and key in self.exposed and value == self.rows[key]:
-                pytest.xfail("see journal/bug-update-just-after-set.md")
-            assert value in allowed, f"a statement's write of {key} is undone"
+            assert found.pop(key, [None])[0] in allowed, f"a statement's write of {key} is undone"
         expected = {key: [value] * len(columns) for key, value in self.rows.items() if key not in self.edits}
         wrong = [(key, found.get(key), expected.get(key)) for key in found | expected if found.get(key) != expected.get(key)]
         assert (len(wrong), wrong[:5]) == (0, [])
@@ -111,5 +105,5 @@ def test_a_table_equals_its_source_but_for_what_statements_wrote(tmp_path: Path,
                         model.allow_repeats()
                 model.burst(200)
             model.check(cluster, "t", columns, gateway)
-            model.edit(cluster, "t", follows_set="SET" in action and not version)
+            model.edit(cluster, "t")
         model.check(cluster, "t", columns, 0)

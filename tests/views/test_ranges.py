@@ -225,7 +225,7 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     print("median MiB of state:", [int(size) >> 20 for size in usual])
     assert usual[-1] <= 1.15 * usual[0]
     assert late[0] <= 2.5 * usual[0]
-    assert late[1] <= 1.25 * thirds[1][1]
+    assert late[1] <= 1.25 * early[1]
     # The embedded log frees whole segments, in each of its partitions.
     assert all(late[2:] <= 1.25 * early[2:] + [SEGMENT_BYTES / 2, 2 * SEGMENT_BYTES])
 
@@ -236,8 +236,6 @@ def test_peaks_over_a_range_is_exact_and_bounded_through_migrations_and_a_killed
     for name, values in [("all", list(waits.values())), ("within 0.3 s of a step", at_steps)]:
         print(f"staleness, {name}: p50, p99, max =", np.percentile(values, [50, 99, 100]).round(3))
     assert np.percentile(at_steps, 99) < 2
-    if late[1] > 1.25 * early[1]:
-        pytest.xfail("see journal/bug-memory-after-a-kill.md")
 
 
 @pytest.mark.alone
