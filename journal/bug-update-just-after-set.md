@@ -11,4 +11,4 @@ A loop of those steps shows it within seconds, with no later `ALTER`, and on 7de
 
 **What to try.** Have the statement close the earlier reading before it returns, or have a copier confirm its definition after each fetch.
 
-**The tests.** That loop is [`test_known_issues_second_readings.py`](../tests/known_issues/test_known_issues_second_readings.py), which is expected to fail. The model test fails now and then until this is fixed.
+**The tests.** That loop is [`test_known_issues_second_readings.py`](../tests/known_issues/test_known_issues_second_readings.py), which is expected to fail. The model test's `ordered` case often shows it too, so an undone `UPDATE` is marked as expected there. Remove that mark with the fix.
