@@ -3,12 +3,13 @@
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import psycopg
 import pytest
 
-from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts, checkpoints, objects, wrong_bits
+from support.checkpoints import ACCEPTED_LOSS, QUICK, TRIMMED, Counts, checkpoints, in_the_middle, objects, wrong_bits
 from support.harness import BINARY, Cluster, eventually
 from support.suspension import pass_checkpoints, resume, suspend, trim_the_log
 
@@ -18,7 +19,7 @@ STATES = "SELECT DISTINCT state FROM skewproof.views WHERE view IN ('t', 'of_sti
 
 @contextmanager
 def misread(cluster: Cluster) -> Iterator[None]:
-    """Restarts the cluster with a wrong bit in each object. Those that it has not deleted are put right afterwards."""
+    """Restarts the cluster with a wrong bit in each stored byte. Those that it has not deleted are put right afterwards."""
 
     cluster.crash()
     with wrong_bits(cluster):
@@ -30,6 +31,8 @@ def trimmed(cluster: Cluster) -> Counts:
     cluster.sql(TABLE)
     counts = Counts(cluster)
     counts.await_trimming()
+    # Its first records came a little later.
+    eventually(lambda: counts.is_trimmed("moving") or counts.await_checkpoints(6))
     return counts
 
 
@@ -73,6 +76,33 @@ def test_tables_and_views_come_back_with_all_that_was_sent_meanwhile(tmp_path: P
         cluster.start()
         counts.check()
         assert cluster.sql("SELECT count(*) FROM t") == [(1001,)]
+
+
+def test_one_wrong_bit_in_each_object_suspends_a_view_or_leaves_it_exact(tmp_path: Path) -> None:
+    """Which pages those bits hit depends on how they were packed."""
+    with Cluster(tmp_path, *QUICK, workers=2) as cluster:
+        counts = trimmed(cluster)
+        expected = {
+            "SELECT k FROM t ORDER BY k": [(k,) for k in range(1, 1001)],
+            "SELECT k, n FROM of_still ORDER BY k": [(k, 1) for k in range(10_000)],
+            "SELECT k, n FROM of_moving ORDER BY k": sorted(counts.counts.items()),
+        }
+
+        def is_suspended_or_exact(query: str) -> bool:
+            try:
+                assert cluster.sql(query) == expected[query]
+            except (psycopg.errors.ObjectNotInPrerequisiteState, psycopg.OperationalError) as error:
+                return "kept and tried again" in str(error)
+            return True
+
+        cluster.crash()
+        with wrong_bits(cluster, in_the_middle):
+            cluster.start()
+            for query in expected:
+                eventually(partial(is_suspended_or_exact, query))
+        cluster.await_rows(STATES, [("live",)])
+        for query, rows in expected.items():
+            cluster.await_rows(query, rows)
 
 
 def test_a_view_that_was_never_saved_keeps_its_input_in_the_archive(tmp_path: Path) -> None:

@@ -4,7 +4,7 @@ import os
 import random
 import subprocess
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 
 import psycopg
@@ -44,9 +44,9 @@ class Counts:
         self.cluster.await_rows("SELECT k, n FROM of_moving ORDER BY k", sorted(self.counts.items()))
         self.cluster.await_rows("SELECT k, n FROM of_still ORDER BY k", [(k, 1) for k in range(10_000)])
 
-    def is_trimmed(self):
+    def is_trimmed(self, stream="still"):
         try:
-            self.cluster.sql("CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM still")
+            self.cluster.sql(f"CREATE MATERIALIZED VIEW probe AS SELECT count(*) FROM {stream}")
         except psycopg.errors.ObjectNotInPrerequisiteState:
             return True
         self.cluster.sql("DROP MATERIALIZED VIEW probe FORCE")
@@ -75,17 +75,28 @@ def objects(folder):
     return sorted(path for path in folder.glob("*/*-*.*.*") if "#" not in path.name)
 
 
+def in_every_byte(whole: bytes) -> bytes:
+    """Spoils all of an object. Each page of a pack has its own checksum, and is read without the others."""
+    return whole.translate(bytes(value ^ 1 for value in range(256)))
+
+
+def in_the_middle(whole: bytes) -> bytes:
+    """Spoils one page of an object."""
+    middle = len(whole) // 2
+    return whole[:middle] + in_every_byte(whole[middle : middle + 1]) + whole[middle + 1 :]
+
+
 @contextmanager
-def wrong_bits(cluster: Cluster) -> Iterator[None]:
-    """Each object that the store has now has a wrong bit meanwhile."""
+def wrong_bits(cluster: Cluster, where: Callable[[bytes], bytes] = in_every_byte) -> Iterator[None]:
+    """Each object that the store has now has wrong bits meanwhile."""
     paths = objects(cluster.directory / "checkpoints")
 
     def flip() -> None:
         for path in paths:
             with suppress(FileNotFoundError), path.open("r+b") as file:
-                whole = file.read()
-                file.seek(len(whole) // 2)
-                file.write(bytes([whole[len(whole) // 2] ^ 1]))
+                flipped = where(file.read())
+                file.seek(0)
+                file.write(flipped)
 
     flip()
     yield
