@@ -331,6 +331,7 @@ These twelve explain most of the design. Read them in this order.
 - [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
 - [`count(DISTINCT)` by very many groups took a gateway past its limit](bug-uncounted-sets.md)
 - [Rates and quantiles were wrong with no fault](bug-wrong-rates.md)
+- [After an upgrade, some rates kept their old plans](bug-rates-keep-old-plans.md)
 - [Faults of full workers and gateways that are still open](open-faults-of-full-workers.md)
 
 ### Fixed: SQL and its answers
@@ -362,6 +363,7 @@ These twelve explain most of the design. Read them in this order.
 - [Replacements emptied views, or inherited rows that were not theirs](bug-replacements-lose-history.md)
 - [A skipped record stayed in other parts of its view](bug-skipped-record-stays.md)
 - [Stored views kept fixed mistakes, or could no longer be replaced](bug-outdated-views.md)
+- [A view that could not be renewed went on answering](bug-unrenewed-views-go-on.md)
 - [Seven small faults in what SQL means](bug-small-sql-faults.md)
 - [Replacing a view can swap the columns of its reader](bug-replace-swaps-a-readers-columns.md)
 - [While a view was replaced, its readers got the errors that it skips](bug-replaced-policy.md)

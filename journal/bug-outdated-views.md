@@ -31,7 +31,7 @@ A wrong plan has dropped or merged records that the right one needs. Once the lo
 Starting again from the retained records would replace a possibly wrong answer with a surely incomplete one, so only the view's owner may choose that. The view stays in the list.
 
 A warning left it answering, so a view that still has its earlier plan after the attempt, and whose input is trimmed, is now [stopped](../crates/cluster/control/src/distrust.rs) until its owner resumes it.
-Another plan does not prove other rows, but every change that alters none has been tried without by then. A view whose text is merely refused now, or that could be built later, goes on.
+Another plan does not prove other rows, but every change that alters none has been tried without by then. A view whose text was merely refused, or that could be built later, went on at first, and [is now stopped too](bug-unrenewed-views-go-on.md).
 The first attempt stopped any such view of trimmed input. That would have included one that can inherit its rows, if its renewal had only lacked memory. [The test](../tests/upgrades/test_released_plans.py) was seen to fail without the stop.
 
 The list lacks those that 22415ca5 compiled rightly and gave [rows that were not theirs](bug-replacements-lose-history.md).

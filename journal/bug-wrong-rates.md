@@ -10,7 +10,7 @@ It now ends 9 s earlier. A delay that followed each series' newest sample would 
 The constant is 5 s for the batch and 4 s for the scrape and the request. Ten was the first choice. By calculation, the tester's reproduction would then have begun to watch while its series was still too young to fill the interval.
 
 A window must now cover the delay too, so it keeps 9 s more. At first only short ones did, to spare long ones a rebuild at the next `apply`. A second tester (a model) then read an increase of 60,000 as 59,300, over a whole window of ten minutes.
-That tester also found that after an upgrade, a rate over the whole of an old window was refused, and so was the old dump. So gateways and `apply` now [know the text that 0.2.0 wrote](../crates/language/sql/src/catalog/outdated.rs), by its stream's retention, and widen it.
+That tester also found that after an upgrade, a rate over the whole of an old window was refused, and so was the old dump. So gateways and `apply` now [know the text that 0.2.0 wrote](../crates/language/sql/src/catalog/outdated.rs), and widen it. [Some rates still kept their old plans](bug-rates-keep-old-plans.md).
 [`test_released_metrics.py`](../tests/upgrades/test_released_metrics.py) was seen to fail without that. A range that users wrote is theirs, and stays.
 
 **Cost.** Every alert on a rate is 9 s later. Stored views that use these functions are replaced after an upgrade.
@@ -37,7 +37,5 @@ It costs three more sums for each series. [`test_rates_of_replicas.py`](../tests
 
 - **Replicas that overtake one another by nearly half the scrape interval,** or by over 10 s, look just like one sender that restarts. So does a counter in its first seconds.
 - **A scrape that is missed at one end of the interval.** Prometheus extrapolates by each end's distance, which changes with every millisecond. [A view knows only their sum](metrics-in.md#rates). The error stays within the stated 1.7 scrapes.
-- **A rate that 0.2.0 compiled may keep its old plan, and give wrong values.** A tester (a model) found two ways. If its stream's retention was altered, the upgrade does not recognise the window, and so does not widen it.
-  And a renewal that meets trimmed input only while it is built does not stop the view, since `is_beyond_renewal` looks only at what is known beforehand. The second has no test yet.
 
-The others have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py), and were seen to fail on 0.2.0.
+Both have [expected failures](../tests/known_issues/test_known_issues_rates.py). The other tests are in [`test_metrics_agents.py`](../tests/clients/test_metrics_agents.py), and were seen to fail on 0.2.0.

@@ -1,11 +1,8 @@
 """Where a rate is not Prometheus's. See journal/bug-wrong-rates.md."""
 
-from pathlib import Path
-
 import pytest
 
-from support.fixtures import unpacked
-from support.harness import Cluster, eventually
+from support.harness import Cluster
 from support.rates import increase
 from support.stalls import known_issue
 
@@ -19,9 +16,3 @@ def test_a_scrape_that_is_missed_at_the_start_gives_the_increase_of_prometheus(c
 def test_replicas_that_overtake_by_half_their_interval_make_no_reset(cluster: Cluster) -> None:
     samples = ", ".join(f"({at}, {100_000 + at + (6 if at == -198 else 0)})" for at in range(-398, 0, 5))
     assert increase(cluster, samples) == pytest.approx(400)
-
-
-@known_issue("an upgrade knows a window of 0.2.0 only by its stream's retention, so the rate keeps its old plan")
-def test_an_upgrade_renews_a_rate_whose_samples_are_kept_for_longer(tmp_path: Path) -> None:
-    with unpacked("27-kept-metrics", tmp_path) as stored, stored.cluster as cluster:
-        eventually(lambda: not cluster.sql("SELECT view FROM skewproof.outdated_views"), seconds=10)

@@ -2,10 +2,12 @@
 
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from support.fixtures import unpacked
-from support.harness import Cluster
+from support.harness import Cluster, eventually
+from support.stored_rates import BEYOND_RENEWAL
 
 RATE = "SELECT value FROM rate(samples, 'n', INTERVAL '5 minutes')"
 DUMP = f"""
@@ -29,9 +31,11 @@ def check(cluster: Cluster) -> None:
     assert needed(cluster) == []
 
 
-def test_an_upgrade_widens_it(tmp_path: Path) -> None:
-    with unpacked("27-metrics", tmp_path) as stored, stored.cluster as cluster:
+@pytest.mark.parametrize("fixture", ["27-metrics", "27-kept-metrics"])
+def test_an_upgrade_widens_it(tmp_path: Path, fixture: str) -> None:
+    with unpacked(fixture, tmp_path) as stored, stored.cluster as cluster:
         cluster.await_rows("SELECT view FROM skewproof.outdated_views", [])
+        cluster.sql("ALTER STREAM samples_sent SET (retention = '600 seconds')")
         check(cluster)
 
 
@@ -40,3 +44,24 @@ def test_the_dump_of_that_release_makes_it_wide_enough(tmp_path: Path) -> None:
         for statement in needed(cluster):
             cluster.sql(statement)
         check(cluster)
+
+
+def test_a_rate_that_cannot_be_renewed_is_stopped(tmp_path: Path) -> None:
+    with unpacked("27-rates", tmp_path) as stored, stored.cluster as cluster:
+        log = Path(cluster.node("gateway-0")["output"])
+        eventually(lambda: all(f"view {name} keeps any mistake" in log.read_text() for name in BEYOND_RENEWAL))
+        for name in BEYOND_RENEWAL:
+            with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match=f'"{name}" is stopped: an earlier release'):
+                cluster.sql(f"SELECT * FROM {name}")
+        cluster.sql(f"CREATE OR REPLACE MATERIALIZED VIEW of_own_window AS {RATE}; ALTER MATERIALIZED VIEW of_trimmed RESUME")
+        assert cluster.sql("SELECT * FROM of_own_window") == cluster.sql("SELECT * FROM of_trimmed") == []
+
+
+def test_a_rate_that_was_written_out_at_a_renaming_is_renewed(tmp_path: Path) -> None:
+    with unpacked("27-rates", tmp_path) as stored, stored.cluster as cluster:
+        cluster.await_rows("SELECT view FROM skewproof.outdated_views ORDER BY 1", [(it,) for it in BEYOND_RENEWAL])
+        # Two replicas' scrapes have overtaken one another, which 0.2.0 took for a reset.
+        cluster.sql("""INSERT INTO samples_sent SELECT now() + at * INTERVAL '1 second', 'n', '{}', value
+            FROM (SELECT at, 100000 + at FROM generate_series(-305, 300, 5) AS at UNION ALL SELECT -20.5, 99981) AS it (at, value)""")
+        for name in "rates", "plain_rates":
+            assert cluster.sql(f"SELECT * FROM {name}") == [(pytest.approx(1),)], name

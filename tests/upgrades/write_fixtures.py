@@ -14,6 +14,7 @@
 | replacement | embedded | a folder | It has only the definitions of `stored_replacement.py`. |
 | metrics | embedded | a folder | It has only a stream of metrics, and a rate over its whole window. |
 | kept-metrics | embedded | a folder | Only by name, for format 27. It is `metrics`, with a longer retention. |
+| rates | embedded | a folder | Only by name, for format 27. It has only the views of `stored_rates.py`. |
 | taken-over | embedded | a folder | Only by name, for format 27. It goes on with `26-replacement`. |
 | sinks | Kafka | a folder | It has only the table and the sinks of `stored_sinks.py`. |
 """
@@ -25,7 +26,16 @@ from contextlib import ExitStack
 from pathlib import Path
 from unittest import mock
 
-from support import stored_doubles, stored_frozen, stored_plans, stored_replacement, stored_sinks, stored_topics, stored_work
+from support import (
+    stored_doubles,
+    stored_frozen,
+    stored_plans,
+    stored_rates,
+    stored_replacement,
+    stored_sinks,
+    stored_topics,
+    stored_work,
+)
 from support.checkpoints import S3
 from support.fixtures import FIXTURES, FLAGS, Facts, pack, unpacked
 from support.harness import Cluster, Kafka, eventually
@@ -95,9 +105,9 @@ def write(kind: str, directory: Path) -> Facts:
         with unpacked("26-replacement", directory) as stored, stored.cluster as cluster:
             stored_replacement.go_on(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
-    if kind in ("plans", "replacement"):
+    if filler := {"plans": stored_plans, "rates": stored_rates, "replacement": stored_replacement}.get(kind):
         with Cluster(directory / "cluster", *FLAGS, workers=2) as cluster:
-            (stored_plans.fill if kind == "plans" else stored_replacement.fill)(cluster)
+            filler.fill(cluster)
             return Facts(rounds=1, version=stored_work.version(cluster), is_trimmed=True, pings=[])
     with ExitStack() as running:
         flags, kafka = [*FLAGS, "--input-partitions", 2], None

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use skewproof_control::{Command, ControlState, Definition, Owner, Owners};
 use skewproof_query::{Catalog, Defined, OnError, Replacement, SqlError, Stream, within_effort};
-use skewproof_sql::{Refinement, has_earlier_plan, renewing_text, why_outdated};
+use skewproof_sql::{Refinement, has_earlier_mistake, named_views, renewing_text, why_outdated};
 
 use heirs::Succession;
 pub use kept::{keeping, may_keep};
@@ -165,10 +165,10 @@ pub fn compile(
 }
 
 /// The replacement of the view with this id by its own query, and that replacement's id. `None` if the view
-/// is gone, or this release would compile it in the same way.
+/// is gone, is only a part of another, or would be compiled in the same way by this release.
 pub fn renewal(state: &ControlState, view: u64) -> Result<Option<(Definition, u64)>, SqlError> {
     let catalog = &state.catalog;
-    let found = catalog.views().find(|it| it.id == view);
+    let found = named_views(catalog).find(|it| it.id == view);
     let Some(view) = found.filter(|it| why_outdated(catalog, it).is_some()) else {
         return Ok(None);
     };
@@ -176,14 +176,10 @@ pub fn renewal(state: &ControlState, view: u64) -> Result<Option<(Definition, u6
     Ok(defined.replacement.map(|id| (definition, id)))
 }
 
-/// Whether the view with this id has a plan that was mended since, and renewing it needs trimmed records.
-pub fn is_beyond_renewal(state: &ControlState, view: u64) -> bool {
+/// Whether the view with this id is still there, and has a mistake of an earlier release.
+pub fn needs_renewal(state: &ControlState, view: u64) -> bool {
     let catalog = &state.catalog;
-    let found = catalog.views().find(|it| it.id == view);
-    let text = found
-        .filter(|it| has_earlier_plan(catalog, it))
-        .and_then(|it| renewing_text(catalog, it).ok());
-    text.is_some_and(|sql| try_keeping_rows(state, catalog, &sql).is_ok_and(|it| it.2.lacks_donor))
+    named_views(catalog).any(|it| it.id == view && has_earlier_mistake(catalog, it))
 }
 
 /// The command for an administrator's `sql`, with no premise.

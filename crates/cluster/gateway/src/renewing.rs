@@ -1,19 +1,22 @@
 //! Replaces the views that an earlier release compiled otherwise, so that they lose its mistakes.
 //!
-//! Each gateway tries each of them once in its life. A replacement never gives up a view's rows, so one
-//! that needs trimmed input is refused. That view stays in `skewproof.outdated_views`, and is not read until its
-//! owner has accepted it as it is.
+//! Each gateway tries each of them once in its life. That can fail: a replacement never gives up a view's rows, so
+//! one that needs trimmed input is refused, and so is a text that gave wrong answers. The view then stays in
+//! `skewproof.outdated_views`, and is not read until its owner has accepted it as it is.
 
 use std::collections::BTreeSet;
 
 use skewproof_control::{ControlState, Proof, timing};
-use skewproof_define::{is_beyond_renewal, renewal};
+use skewproof_define::{needs_renewal, renewal};
 use skewproof_query::{SqlError, View};
+use tokio::time::sleep;
 
-use crate::{Client, Submission};
+use crate::{Client, OUTCOME_UNKNOWN, Submission};
 
 /// A replacement is cancelled if a user changes what its view reads meanwhile.
 const ATTEMPTS: usize = 3;
+/// The errors that say that the cluster is away or has halted, and nothing of the view.
+const OUTAGES: [&str; 3] = ["57P03", "XX001", OUTCOME_UNKNOWN];
 
 impl Client {
     /// Never returns.
@@ -29,14 +32,8 @@ impl Client {
             // A view's readers are replaced with it, and come after it.
             views.sort_unstable_by_key(|it| it.id);
             for view in views {
-                let mut outcome = self.renew(&view).await;
-                for _ in 1..ATTEMPTS {
-                    if outcome.is_err() {
-                        outcome = self.renew(&view).await;
-                    }
-                }
-                if let Err(SqlError { message, .. }) = outcome {
-                    self.stop_if_beyond_renewal(&view).await;
+                if let Err(SqlError { message, .. }) = self.renew_patiently(&view).await {
+                    self.stop_if_mistaken(&view, &message).await;
                     let name = &view.name;
                     tracing::warn!(
                         "view {name} keeps any mistake of an earlier release: {message}"
@@ -46,17 +43,32 @@ impl Client {
         }
     }
 
-    async fn stop_if_beyond_renewal(&self, view: &View) {
-        let why = "an earlier release compiled it in a way that can give wrong rows, and its input has been trimmed, \
-                   so it cannot be computed again. To start from the retained records, create it again";
+    async fn renew_patiently(&self, view: &View) -> Result<(), SqlError> {
+        let mut attempt = 1;
+        loop {
+            match self.renew(view).await {
+                Err(error) if OUTAGES.contains(&error.code.as_str()) => {
+                    sleep(timing::READ_BACK_TIMEOUT).await
+                }
+                Err(_) if attempt < ATTEMPTS => attempt += 1,
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn stop_if_mistaken(&self, view: &View, failure: &str) {
+        let why = format!(
+            "an earlier release compiled it in a way that can give wrong rows, and renewing it failed ({failure}). \
+             Replace it, or create it again"
+        );
         let proof = Proof {
             relation: view.id,
             id: View::EDITION.into(),
-            why: why.into(),
+            why,
         };
-        let is_due = crate::batches::aside(|| is_beyond_renewal(&self.0.control.state(), view.id));
+        let is_due = crate::batches::aside(|| needs_renewal(&self.0.control.state(), view.id));
         while is_due && self.distrust(proof.clone()).await.is_err() {
-            tokio::time::sleep(timing::READ_BACK_TIMEOUT).await;
+            sleep(timing::READ_BACK_TIMEOUT).await;
         }
     }
 

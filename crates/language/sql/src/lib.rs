@@ -35,8 +35,8 @@ mod zone_check;
 
 pub use bind::{Accepted, AggregateCall, Constant, ConstantKind, accepted};
 pub use catalog::{
-    Define, Rebind, compile_again, definitions, has_earlier_plan, named_views, origins_definition,
-    plain_views_in, renewing_text, statements_for, why_outdated,
+    Define, Rebind, compile_again, definitions, has_earlier_mistake, named_views,
+    origins_definition, plain_views_in, renewing_text, statements_for, why_outdated,
 };
 pub use compile::Written;
 pub use declarations::restore_declarations;

@@ -2,7 +2,10 @@
 //!
 //! Each is only a short way to write ordinary statements and subqueries. `docs/using/metrics.md` describes them.
 
+mod released;
+
 use std::collections::BTreeMap;
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor};
@@ -10,7 +13,7 @@ use sqlparser::ast::{self, FunctionArg, FunctionArgExpr, TableAlias, TableFactor
 use crate::bind::Binder;
 use crate::plan::{Environment, Plan, Relation, Source};
 use crate::syntax::quoted;
-use crate::{SqlError, Stream, Type, Value, View, syntax, tokens};
+use crate::{SqlError, Stream, Type, Value, View, syntax, tokens, walk};
 
 /// Those of a stream of samples, and of its view.
 pub(crate) const COLUMNS: [&str; 4] = ["ts", "name", "labels", "value"];
@@ -52,6 +55,18 @@ pub(crate) fn window_query(sent: &str, micros: i64, more_seconds: i64) -> String
     )
 }
 
+/// The microseconds of the first interval in `query`. In a [`window_query`] that is how far back it reaches.
+pub(crate) fn first_interval(query: &ast::Query) -> Option<i64> {
+    let search = walk::expressions(query, |expr| match expr {
+        ast::Expr::Interval(_) => ControlFlow::Break(Binder::duration(expr, "a window")),
+        _ => ControlFlow::Continue(()),
+    });
+    match search.break_value()? {
+        Ok(Value::Int(micros @ 1..)) => Some(micros),
+        _ => None,
+    }
+}
+
 /// The window that `CREATE STREAM ... WITH (metrics = ...)` asks for, if it has that option.
 pub(crate) fn window(
     options: &[ast::SqlOption],
@@ -85,7 +100,7 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<(TableFactor, f
         ..
     } = factor
     else {
-        return Ok(None);
+        return released::renewed(factor);
     };
     let function = syntax::relation_name(name).unwrap_or_default();
     let more = match function.as_str() {
@@ -121,8 +136,8 @@ pub(crate) fn as_subquery(factor: &TableFactor) -> Result<Option<(TableFactor, f
         Value::Interval(it) if it.months == 0 && it.span() > 0 => it.span() as f64 / 1e6,
         _ => return Err(misused()),
     };
-    let metric = text(metric)?;
-    let growth = |divisor| growth(samples, &metric, seconds, divisor);
+    let (samples, metric) = (samples.to_string(), literal(&text(metric)?));
+    let growth = |divisor| growth(&samples, &metric, seconds, divisor);
     let sql = match (function.as_str(), rest) {
         ("rate", []) => growth(seconds),
         ("increase", []) => growth(1.0),
@@ -247,7 +262,7 @@ fn literal(text: &str) -> String {
     format!("'{}'", text.replace('\'', "''"))
 }
 
-/// Each counter's labels, and its growth in the `seconds` up to [`DELAY_SECONDS`] ago over `divisor`.
+/// Each counter's labels, and its growth in the `seconds` up to [`DELAY_SECONDS`] ago over `divisor`. The texts are SQL.
 ///
 /// A fall is a reset to zero, unless it is two senders' scrapes that have overtaken one another. It is that if over
 /// half is left within 0.9 s. If nine tenths are left within a scrape's default timeout, it is *doubtful*. Doubtful
@@ -259,8 +274,8 @@ fn literal(text: &str) -> String {
 ///
 /// The steps to later samples are taken out again, which is exact, as all sums are. That costs less than
 /// an upper bound, which would keep every sample twice more.
-fn growth(samples: &ast::Expr, metric: &str, seconds: f64, divisor: f64) -> String {
-    let (metric, start) = (literal(metric), seconds + DELAY_SECONDS as f64);
+fn growth(samples: &str, metric: &str, seconds: f64, divisor: f64) -> String {
+    let start = seconds + DELAY_SECONDS as f64;
     let is_slow = "ts >= earlier_ts + INTERVAL '0.9 seconds'";
     let is_near = "value > earlier * 0.9::float8 AND ts < earlier_ts + INTERVAL '10 seconds'";
     format!(

@@ -250,7 +250,8 @@ impl Wanted {
             }
             Definition::View(new)
                 if self.samples.is_none()
-                    && let Some(wide) = widened(catalog, new) =>
+                    && let Some(wide) = widened(catalog, new, false)
+                    && !is_deployed(catalog, new) =>
             {
                 let wide = Self {
                     sql: super::readers::statement(name, &wide)?,
@@ -350,6 +351,13 @@ impl Wanted {
         let rest = tokens::from_name_of_view(&self.sql)?;
         Ok(format!("CREATE OR REPLACE {kind} {rest}"))
     }
+}
+
+/// Whether this release has compiled a view of this name and meaning.
+fn is_deployed(catalog: &Catalog, file: &ViewDefinition) -> bool {
+    let view = catalog.view(&file.name).filter(|it| !it.is_earlier());
+    let stored = view.and_then(|it| view_definition(&it.sql).ok());
+    stored.is_some_and(|it| likeness(catalog, &it, file) != Likeness::Edited)
 }
 
 /// Whether `view` is what `CREATE STREAM ... WITH (metrics = ...)` made beside the stream `samples`, for some window.

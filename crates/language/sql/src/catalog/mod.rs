@@ -30,7 +30,7 @@ pub use self::applying::{definitions, statements_for};
 pub(crate) use self::former_names::FORMER_NAMES;
 pub(crate) use self::names::Names;
 pub use self::origins::origins_definition;
-pub use self::outdated::{has_earlier_plan, named_views, renewing_text, why_outdated};
+pub use self::outdated::{has_earlier_mistake, named_views, renewing_text, why_outdated};
 pub(crate) use self::plain::PlainText;
 use self::plain::PlainViews;
 pub use self::plain::plain_views_in;

@@ -11,7 +11,7 @@ use super::unedited::{Likeness, Sources, likeness};
 use super::{Catalog, view_definition};
 use crate::compile::in_form_of;
 use crate::definition::ViewDefinition;
-use crate::{Refinement, SqlError, View, ViewOptions, metrics, tokens};
+use crate::{OnError, Refinement, SqlError, View, ViewOptions, metrics, tokens};
 
 /// The materialized views that statements have named: neither tables nor inner views.
 pub fn named_views(catalog: &Catalog) -> impl Iterator<Item = &Arc<View>> {
@@ -26,30 +26,38 @@ pub fn renewing_text(catalog: &Catalog, view: &Arc<View>) -> Result<String, SqlE
         name: view.name.clone(),
         ..view_definition(&view.sql)?
     };
-    let text = widened(catalog, &text).unwrap_or(text);
+    let text = widened(catalog, &text, true).unwrap_or(text);
     replacing_text(text, catalog.options(view.id))
 }
 
 /// The view of samples that this release makes, if `text` is the one that 0.2.0 made, whose window is too short.
-pub(super) fn widened(catalog: &Catalog, text: &ViewDefinition) -> Option<ViewDefinition> {
+///
+/// That release's text for some windows is this one's for a shorter window. Unless the text `is_earlier` for certain,
+/// its stream's retention then decides, which is twice the window until somebody alters it.
+pub(super) fn widened(
+    catalog: &Catalog,
+    text: &ViewDefinition,
+    is_earlier: bool,
+) -> Option<ViewDefinition> {
     let sent = catalog.stream(Sources::of(&text.query).names.first()?)?;
-    let has_samples = sent
-        .columns
-        .iter()
-        .map(|it| &it.name)
-        .take(4)
-        .eq(metrics::COLUMNS);
-    let micros = sent.retention_micros.filter(|_| has_samples)? / 2;
-    let with_delay = |seconds| {
+    let columns = sent.columns.iter().map(|it| &it.name);
+    let micros =
+        metrics::first_interval(&text.query).filter(|_| columns.take(4).eq(metrics::COLUMNS))?;
+    let window = |micros, delay| {
+        let query = tokens::query(&metrics::window_query(&sent.name, micros, delay)).ok()?;
         Some(ViewDefinition {
-            query: tokens::query(&metrics::window_query(&sent.name, micros, seconds))
-                .ok()?
-                .into(),
+            query: query.into(),
             ..text.clone()
         })
     };
-    let is_short = likeness(catalog, text, &with_delay(0)?) != Likeness::Edited;
-    with_delay(metrics::DELAY_SECONDS).filter(|_| is_short)
+    let is_like =
+        |it: Option<_>| it.is_some_and(|it| likeness(catalog, text, &it) != Likeness::Edited);
+    let shorter = micros - metrics::DELAY_SECONDS * 1_000_000;
+    let is_short = is_like(window(micros, 0))
+        && (is_earlier
+            || sent.retention_micros.map(|it| it / 2) == Some(micros)
+            || !is_like(window(shorter, metrics::DELAY_SECONDS)));
+    window(micros, metrics::DELAY_SECONDS).filter(|_| is_short)
 }
 
 /// The statement that replaces a view with `text`, under these options.
@@ -67,7 +75,7 @@ pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     if !view.is_earlier() {
         return None;
     }
-    if view_definition(&view.sql).is_ok_and(|it| widened(catalog, &it).is_some()) {
+    if view_definition(&view.sql).is_ok_and(|it| widened(catalog, &it, true).is_some()) {
         return Some("its window must now be longer, for samples that are on their way".into());
     }
     match is_as_compiled_now(catalog, view) {
@@ -77,11 +85,20 @@ pub fn why_outdated(catalog: &Catalog, view: &Arc<View>) -> Option<String> {
     }
 }
 
-/// Whether an earlier release compiled the text of `view` to a plan that may give other rows than this one's.
-pub fn has_earlier_plan(catalog: &Catalog, view: &Arc<View>) -> bool {
+/// Whether an earlier release compiled the text of `view` in a way that this one has mended, or refuses.
+pub fn has_earlier_mistake(catalog: &Catalog, view: &Arc<View>) -> bool {
+    /// An earlier release's `ALTER` has left the text with names that mean nothing. That says nothing of its plan.
+    const STALE_NAMES: [&str; 4] = ["2BP01", "42702", "42703", "42P01"];
+    const PAST_A_LIMIT: &str = "54";
+    let skips = catalog.options(view.id).on_error != OnError::Fail;
     view.is_earlier()
-        && is_as_compiled_now(catalog, view) == Ok(false)
-        && !lacks_refinement(catalog, view)
+        && match is_as_compiled_now(catalog, view) {
+            Ok(true) => false,
+            Ok(false) => skips || !lacks_refinement(catalog, view),
+            Err(SqlError { code, .. }) => {
+                !STALE_NAMES.contains(&code.as_str()) && !code.starts_with(PAST_A_LIMIT)
+            }
+        }
 }
 
 /// Whether `view` lacks a [refinement](Refinement), as it may in order to inherit. It would then skip too little.
