@@ -408,6 +408,7 @@ These twelve explain most of the design. Read them in this order.
 - [A Python subscriber moved without a snapshot](bug-python-skips-snapshot.md)
 - [Three valid inputs were refused](bug-three-needless-refusals.md)
 - [`apply` emptied a view after a renaming, and passed over an edit](bug-apply-across-folders.md)
+- [Stale files still moved their views](bug-stale-files-with-edits.md)
 - [The console's lists collapsed under skew, and its counts were wrong](bug-console-under-skew.md)
 
 ### Fixed: input and writes

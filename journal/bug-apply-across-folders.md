@@ -11,7 +11,7 @@ A stream or a table now [records its earlier names](../crates/language/query/src
 For a renaming under 0.2.0, the rewritten text stands in for that record: `public."new" AS alias`, where the file has another relation under that alias. [A test](../crates/language/sql/tests/stale_files.rs) was seen to fail without that.
 At first a `WITH` query of the old name, as in dbt's style, passed for the new stream and hid the renaming. Another tester (a model) found that, and the second test there was seen to fail on it.
 A file that had missed a column's renaming moved its view to the empty column that took the name, as that tester also found. It is now refused if it means the stored view by the earlier names, and not by the present ones.
-The third test there was seen to fail without that guard. A stale file with other edits is still deployed: going by names alone would refuse files that rightly use the new column.
+The third test there was seen to fail without that guard. [Other stale files](bug-stale-files-with-edits.md) still got past it.
 
 | Option | Verdict |
 |---|---|

@@ -10,8 +10,9 @@ use sqlparser::ast::SqlOption;
 use super::destination::shown;
 use super::former_names::with_former_names;
 use super::outdated::{replacing_text, widened};
+use super::stale::check_names;
 use super::stream_text::StreamText;
-use super::unedited::{Likeness, Sources, likeness, missed_renaming};
+use super::unedited::{Likeness, Sources, likeness};
 use super::{Catalog, Define, PlainText, SinkStatement, view_definition};
 use crate::definition::{Definition, ViewDefinition};
 use crate::{
@@ -125,45 +126,6 @@ fn add_wanted(script: &str, all: &mut Vec<Wanted>) -> Result<(), SqlError> {
     Ok(())
 }
 
-/// Fails if the view `stored` would give up a stream or a table, for whatever has taken an earlier name of that.
-/// Its `file` has then missed a `RENAME TO`, and the view might never get its rows back. The same goes for a column.
-fn check_names(
-    catalog: &Catalog,
-    stored: &ViewDefinition,
-    file: &ViewDefinition,
-) -> Result<(), SqlError> {
-    if let Some((old, now)) = missed_renaming(catalog, stored, file) {
-        let why = format!(
-            "it reads the column \"{now}\", which was called \"{old}\", and its file still has that name. \
-             Give the file the present one. If the view should read the new \"{old}\", run CREATE OR REPLACE yourself"
-        );
-        return Err(SqlError::new("55000", why));
-    }
-    let (before, after) = (Sources::of(&stored.query), Sources::of(&file.query));
-    for given_up in before.names.difference(&after.names) {
-        let Some(stream) = catalog.stream(given_up) else {
-            continue;
-        };
-        // Format 27 kept no names. But it left a mark in the text, with the alias by which the file knows the stream.
-        let marks = (before.redirected.iter())
-            .filter(|(of, _)| of == given_up && stream.past.names.is_empty());
-        let aliases = BTreeSet::from_iter(marks.map(|(_, alias)| alias));
-        let marked = (after.aliases.iter())
-            .filter(|(of, alias)| aliases.contains(alias) || aliases.contains(of));
-        let mut earlier = stream.past.names.iter().chain(marked.map(|(of, _)| of));
-        if let Some(name) =
-            earlier.find(|it| after.names.contains(*it) && !before.names.contains(*it))
-        {
-            let why = format!(
-                "it reads \"{given_up}\", which was called \"{name}\", and its file still has that name. \
-                 Give the file the present one. If the view should read the new \"{name}\", run CREATE OR REPLACE yourself"
-            );
-            return Err(SqlError::new("55000", why));
-        }
-    }
-    Ok(())
-}
-
 /// Puts each statement after those for what it reads, since a reader would hold its source to the old columns.
 /// Statements that seem to read each other keep their order.
 fn sources_first(all: Vec<Wanted>) -> Result<Vec<Wanted>, SqlError> {
@@ -267,11 +229,12 @@ impl Wanted {
             }
             Definition::PlainView(new) if let Some(old) = catalog.plain_view(name) => {
                 let stored = old.definition()?;
-                check_names(catalog, &stored, new)?;
                 match likeness(catalog, &stored, new) {
-                    Likeness::Unedited => Ok(Vec::new()),
-                    Likeness::Loosened | Likeness::Edited => Ok(vec![self.replacing("VIEW")?]),
+                    Likeness::Unedited => return Ok(Vec::new()),
+                    Likeness::Loosened => {}
+                    Likeness::Edited => check_names(catalog, &stored, new)?,
                 }
+                Ok(vec![self.replacing("VIEW")?])
             }
             Definition::Sink(SinkStatement::Create { view, options, .. })
                 if let Some(old) = catalog.sinks.get(name) =>
@@ -317,8 +280,8 @@ impl Wanted {
             let edit = (likeness == Likeness::Edited).then(|| replacing_text(new.clone(), present));
             return edit.into_iter().collect();
         }
-        check_names(catalog, &stored, new)?;
         if likeness == Likeness::Edited {
+            check_names(catalog, &stored, new)?;
             return Ok(vec![self.replacing("MATERIALIZED VIEW")?]);
         }
         // As in a replacement, these two stay unless they are named.

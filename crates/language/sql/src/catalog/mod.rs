@@ -17,6 +17,7 @@ mod rename;
 mod replace;
 mod retention;
 mod sinks;
+mod stale;
 mod stream_text;
 mod unedited;
 

@@ -76,45 +76,11 @@ pub(super) fn likeness(
     }
 }
 
-/// The earlier and the present name of a column, if another has taken the earlier, and `file` means the `stored` view
-/// only by the names from before that.
-pub(super) fn missed_renaming(
-    catalog: &Catalog,
-    stored: &ViewDefinition,
-    file: &ViewDefinition,
-) -> Option<(String, String)> {
-    let (pins, used) = (
-        Pins::of(catalog, &stored.query),
-        Sources::of(&file.query).columns,
-    );
-    let missed = pins.lists.iter().find_map(|(stream, list)| {
-        let columns = catalog.streams[stream].declared_columns();
-        list.iter().find(|(old, now)| {
-            old != now
-                && used.contains(&(old.clone(), false))
-                && columns.iter().any(|it| it.name == *old)
-        })
-    })?;
-    let mut as_before = file.clone();
-    for (name, list) in &pins.lists {
-        let item =
-            |(old, now): &(String, String)| (old.clone(), Some(ast::Expr::Identifier(quoted(now))));
-        redirect(
-            &mut as_before.query,
-            name,
-            name,
-            Some(&Vec::from_iter(list.iter().map(item))),
-        );
-    }
-    let is_edited = |file| likeness(catalog, stored, file) == Likeness::Edited;
-    (is_edited(file) && !is_edited(&as_before)).then(|| missed.clone())
-}
-
 /// The names that a query may use for relations and for columns, apart from those in its pins' lists.
 #[derive(Default)]
 pub(super) struct Sources {
     pub names: BTreeSet<String>,
-    /// Each relation, with its alias or else its own name.
+    /// Each relation, with its pin's alias, its own, or else its name.
     pub aliases: BTreeSet<(String, String)>,
     /// Those of them that are written just as `RENAME TO` leaves them.
     pub redirected: BTreeSet<(String, String)>,
@@ -123,6 +89,8 @@ pub(super) struct Sources {
     with_queries: BTreeSet<String>,
     /// How many of the next expressions are a pin's.
     pinned: usize,
+    /// The alias of the pin that the next relation stands in.
+    pin: Option<String>,
 }
 
 impl Sources {
@@ -148,7 +116,7 @@ fn written_out(query: &ast::Query) -> ast::Query {
 }
 
 /// The relation of `factor` if that is a pin, and the name and the value of each column.
-fn pin_of(factor: &ast::TableFactor) -> Option<(String, Vec<(String, &ast::Expr)>)> {
+pub(super) fn pin_of(factor: &ast::TableFactor) -> Option<(String, Vec<(String, &ast::Expr)>)> {
     let ast::TableFactor::Derived { subquery, .. } = factor else {
         return None;
     };
@@ -180,9 +148,13 @@ impl ast::Visitor for Sources {
             if alias.is_some() && name.to_string() == format!("public.{}", quoted(&relation)) {
                 self.redirected.insert(pair.clone());
             }
-            self.aliases.insert(pair);
+            self.aliases
+                .insert((pair.0, self.pin.take().unwrap_or(pair.1)));
             self.names.insert(relation);
         } else if let Some((_, items)) = pin_of(factor) {
+            if let ast::TableFactor::Derived { alias, .. } = factor {
+                self.pin = alias.as_ref().map(|it| syntax::name(&it.name));
+            }
             self.pinned = items
                 .iter()
                 .filter_map(|it| syntax::bare_name(it.1))
@@ -207,20 +179,20 @@ impl ast::Visitor for Sources {
 }
 
 /// What the select lists of a query show.
-struct Pins<'a> {
+pub(super) struct Pins<'a> {
     catalog: &'a Catalog,
     /// For each stream or table that is pinned, how many of its columns that covers. New ones come last.
     widths: BTreeMap<String, usize>,
     /// The old and the present name of each pinned column that has been renamed.
-    renamed: BTreeSet<(String, String)>,
+    pub renamed: BTreeSet<(String, String)>,
     /// The same for all the columns of each stream's widest pin, in order.
-    lists: BTreeMap<String, Vec<(String, String)>>,
+    pub lists: BTreeMap<String, Vec<(String, String)>>,
     /// The names of all the outputs that are written out.
     outputs: BTreeSet<String>,
 }
 
 impl<'a> Pins<'a> {
-    fn of(catalog: &'a Catalog, query: &ast::Query) -> Self {
+    pub fn of(catalog: &'a Catalog, query: &ast::Query) -> Self {
         let mut pins = Self {
             catalog,
             widths: BTreeMap::new(),
