@@ -4,7 +4,7 @@ import contextlib
 import subprocess
 from pathlib import Path
 
-from support.harness import Cluster, eventually
+from support.harness import BINARY, PATIENCE, Cluster, eventually
 from support.identity import NO_CHECKPOINTS, assert_holds, await_checkpoints, back_up, define, empty, feed, restore, small
 from support.secured import Credentials
 from support.stalls import known_wrong, should_be
@@ -36,6 +36,22 @@ def test_a_copy_that_waits_keeps_its_checkpoints_in_a_shared_store(tmp_path: Pat
         assert needed
         eventually(lambda: await_checkpoints(original, 1) or not all(it.exists() for it in needed))
         should_be(all(it.exists() for it in needed), True)
+
+
+@known_wrong("a backup of format 27 has no other copy of its index's address")
+def test_a_backup_without_copies_survives_two_wrong_bytes_in_its_name(tmp_path: Path) -> None:
+    place = tmp_path / "backups"
+    with Cluster(tmp_path / "first", workers=1) as cluster:
+        cluster.sql("CREATE TABLE t (k INT PRIMARY KEY); INSERT INTO t VALUES (1)")
+        command = [BINARY, "backup", "--cluster", cluster.directory / "cluster.json", "--to", place]
+        subprocess.run(command, check=True, timeout=PATIENCE)
+    for copy in place.glob("*/*-copy"):
+        copy.unlink()
+    [named] = place.glob("*/backup-*[0-9]")
+    content = named.read_bytes()
+    named.write_bytes(bytes(it ^ (at in (2, 4)) for at, it in enumerate(content)))
+    restored = subprocess.run([BINARY, "restore", "--from", place, "--dir", tmp_path / "restored"], timeout=PATIENCE)
+    should_be(restored.returncode, 0)
 
 
 @known_wrong("0.2.0 kept no list of removed users")
