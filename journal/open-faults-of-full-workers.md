@@ -9,5 +9,3 @@ Testers (models) found each on real processes. No cure has been tried but where 
 | `second_copy_on_full_disk` | A segment leaves memory only for the disk or a checkpoint, and only first copies are saved. | Drop a second copy whose segments the disk refuses. |
 | `laggards_pile_cells_on_one_worker` | A worker that was left behind gets no first copies either, whatever the others' memory. [A stopped worker's cells now wait for it](bug-restart-rebuilds-views.md), which may hide this. | Bar it only while the others have room. |
 | `two_copies_wait_for_a_table` | A table has one copy, and its lost cell interrupts both copies of its reader. | Let sources inherit `replicas`, as they do priority. |
-| `aggregates_pass_gateway_limit` | A bucket's `BTreeSet` counts one item for its first value, and allocates a node of eleven. [Charging the executor's sets](bug-uncounted-sets.md) did not help, since a view's aggregates take another path. | Charge the node in `insert`, in `serve/src/protocol/aggregate.rs`. |
-| `samples_pass_gateway_limit` | Samples are charged only after they have been decoded, eight requests at once. | Charge in `Batches::spend`. |

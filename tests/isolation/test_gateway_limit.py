@@ -3,6 +3,7 @@
 import contextlib
 import re
 import subprocess
+import time
 from pathlib import Path
 
 import psycopg
@@ -11,6 +12,7 @@ from psycopg import pq
 
 from support.gateway_memory import check_subscriptions_that_begin_together
 from support.harness import Cluster
+from support.remote_write import series, write
 
 ROWS = 200_000
 
@@ -22,9 +24,9 @@ def limit_gateway(cluster: Cluster, mib: int) -> None:
     cluster.await_rows("SELECT 1", [(1,)])
 
 
-def memory_mib(cluster: Cluster) -> int:
+def memory_mib(cluster: Cluster, kind: str = "VmRSS") -> int:
     status = Path(f"/proc/{cluster.by_hand[-1].pid}/status").read_text()
-    return int(re.findall(r"VmRSS:\s*(\d+)", status)[0]) >> 10
+    return int(re.findall(rf"{kind}:\s*(\d+)", status)[0]) >> 10
 
 
 def fill_table(cluster: Cluster) -> None:
@@ -74,5 +76,27 @@ def test_the_sets_of_many_small_groups_count_against_the_limit(tmp_path: Path) -
         counts = " + ".join(f"count(DISTINCT g + {n})" for n in range(16))
         with pytest.raises(psycopg.errors.OutOfMemory):
             cluster.sql(f"SELECT g, {counts} FROM generate_series(1, 300000) g GROUP BY g ORDER BY 2 LIMIT 1")
-        status = Path(f"/proc/{cluster.by_hand[-1].pid}/status").read_text()
-        assert int(re.findall(r"VmHWM:\s*(\d+)", status)[0]) >> 10 < 256
+        assert memory_mib(cluster, "VmHWM") < 256
+
+
+def test_so_do_the_sets_that_workers_send_for_an_aggregate_over_a_view(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (k INT); CREATE MATERIALIZED VIEW v AS SELECT k, count(*) AS n FROM s GROUP BY k")
+        cluster.sql(f"INSERT INTO s SELECT g FROM generate_series(1, {ROWS}) g")
+        limit_gateway(cluster, 256)
+        counts = ", ".join(f"count(DISTINCT n + {n})" for n in range(16))
+        with pytest.raises(psycopg.errors.OutOfMemory):
+            cluster.sql(f"SELECT k, {counts} FROM v GROUP BY k")
+        assert memory_mib(cluster, "VmHWM") < 256 + 128
+
+
+def test_samples_count_against_the_limit_while_they_are_decoded(tmp_path: Path) -> None:
+    with Cluster(tmp_path, "--no-restart", workers=1) as cluster:
+        cluster.sql("CREATE STREAM samples WITH (metrics = '1 hour')")
+        limit_gateway(cluster, 16)
+        labels, now = {b"__name__": b"cpu", b"note": b"x" * 60_000}, time.time()
+        assert write(cluster, "samples", series(labels, (now, 1)))[0] == 204
+        before = memory_mib(cluster, "VmHWM")
+        status, why = write(cluster, "samples", series(labels, *((now - n / 10, 1) for n in range(2000))))
+        assert status == 503 and b"limit of 16 MiB" in why
+        assert memory_mib(cluster, "VmHWM") < before + 80

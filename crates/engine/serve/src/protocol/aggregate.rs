@@ -24,6 +24,8 @@ use super::search::Search;
 pub(crate) const ITEM_BYTES: usize = 80;
 /// A text this long costs about as much memory as one more state.
 const BYTES_PER_ITEM: usize = 64;
+/// A set's first node has room for this many values.
+const FIRST_NODE_VALUES: usize = 11;
 
 /// A compiled [`Aggregation`](skewproof_query::Aggregation).
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -262,7 +264,8 @@ fn growth(state: &mut State, change: impl FnOnce(&mut State)) -> usize {
 /// Returns how many items that added.
 fn insert(values: &mut BTreeSet<Value>, value: &Value) -> usize {
     let is_new = !value.is_null() && values.insert(value.clone());
-    usize::from(is_new) * items_in([value])
+    let node = usize::from(values.len() == 1) * FIRST_NODE_VALUES * size_of::<Value>();
+    usize::from(is_new) * (items_in([value]) + node.div_ceil(ITEM_BYTES))
 }
 
 fn items_in<'a>(values: impl IntoIterator<Item = &'a Value>) -> usize {

@@ -5,16 +5,20 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use arrow::array::{
-    ArrayBuilder, ArrayRef, Float64Builder, StringBuilder, TimestampMicrosecondBuilder,
+    Array, ArrayBuilder, ArrayRef, Float64Builder, StringBuilder, TimestampMicrosecondBuilder,
 };
+use skewproof_serve::Claim;
 
 use crate::Rejection;
+use crate::body::no_room;
 use crate::rejection::shorten;
 
 /// A batch takes no further sample once it has this many bytes.
 const BATCH_BYTES: usize = 8 << 20;
 /// Each sample repeats its labels, so a request's samples can be far larger than its body.
 const MAX_BYTES: usize = 128 << 20;
+/// Memory is claimed in steps of this size while samples are gathered.
+const CLAIMED_BYTES: usize = 1 << 20;
 const MAX_SERIES_BYTES: usize = 64 << 10;
 /// One more than this is refused, so a longer list need not be gathered.
 pub const MAX_LABELS: usize = 256;
@@ -24,6 +28,8 @@ const SAMPLE_BYTES: usize = 24;
 pub type Label<'a> = (Cow<'a, [u8]>, Cow<'a, [u8]>);
 
 pub struct Batches {
+    /// Counts the body and the samples, and the body's part of that.
+    room: (Claim, usize),
     /// The times that a sample may have, in microseconds.
     window: RangeInclusive<i64>,
     times: TimestampMicrosecondBuilder,
@@ -43,7 +49,6 @@ pub struct Batches {
 pub struct Samples {
     /// Each has the columns of times, names, labels and values.
     pub batches: Vec<Vec<ArrayRef>>,
-    pub bytes: usize,
     /// The time of the newest that is not refused.
     pub newest_micros: Option<i64>,
     pub refused: u64,
@@ -89,8 +94,11 @@ fn text(bytes: &[u8]) -> Result<&str, &'static str> {
 }
 
 impl Batches {
-    pub fn new(window: RangeInclusive<i64>) -> Self {
+    /// No samples yet. They are added to `room` as they come.
+    pub fn new(window: RangeInclusive<i64>, room: Claim) -> Self {
+        let body_bytes = room.bytes();
         Self {
+            room: (room, body_bytes),
             window,
             times: TimestampMicrosecondBuilder::new()
                 .with_data_type(skewproof_query::Type::TimestampTz.arrow()),
@@ -176,29 +184,35 @@ impl Batches {
 
     pub fn spend(&mut self, bytes: usize) -> Result<(), Rejection> {
         self.bytes.0 += bytes;
-        match self.bytes.0 > MAX_BYTES {
-            true => Err(Rejection::too_large("samples with their labels", MAX_BYTES)),
-            false => Ok(()),
+        if self.bytes.0 > MAX_BYTES {
+            return Err(Rejection::too_large("samples with their labels", MAX_BYTES));
+        }
+        let (room, wanted) = (&mut self.room.0, self.room.1 + self.bytes.0);
+        match wanted < room.bytes() + CLAIMED_BYTES {
+            true => Ok(()),
+            false => room.set(wanted).map_err(no_room),
         }
     }
 
     fn end_batch(&mut self) {
         self.bytes.1 = self.bytes.0;
         if !self.times.is_empty() {
-            self.outcome.batches.push(vec![
+            let mut columns: Vec<ArrayRef> = vec![
                 Arc::new(self.times.finish()),
                 Arc::new(self.names.finish()),
                 Arc::new(self.labels.finish()),
                 Arc::new(self.values.finish()),
-            ]);
+            ];
+            columns.iter_mut().for_each(Array::shrink_to_fit);
+            self.outcome.batches.push(columns);
         }
     }
 
-    pub fn finish(mut self) -> Samples {
+    /// The samples, and the claim that counts them.
+    pub fn finish(mut self) -> Result<(Samples, Claim), Rejection> {
         self.end_batch();
-        Samples {
-            bytes: self.bytes.0,
-            ..self.outcome
-        }
+        let (mut room, body_bytes) = self.room;
+        room.set(body_bytes + self.bytes.0).map_err(no_room)?;
+        Ok((self.outcome, room))
     }
 }

@@ -27,7 +27,7 @@ use tokio::time::Instant;
 
 use self::batches::{Batches, Samples};
 use super::{Ingest, check_right};
-use crate::body::no_room;
+use crate::body::Held;
 use crate::{Compression, Rejection, guard};
 
 const PROTOBUF: &str = "application/x-protobuf";
@@ -209,7 +209,7 @@ impl Ingest {
     ) -> Result<(u64, Option<String>), Rejection> {
         let account = user.as_ref().map_or(&self.default_user, |it| &it.name);
         let expects_continue = parts.headers.contains_key(header::EXPECT);
-        let mut body = self.bodies.read(account, expects_continue, body).await?;
+        let Held { bytes, room } = self.bodies.read(account, expects_continue, body).await?;
         self.check_token(user.as_ref())?;
         let compression = protocol.compression(parts)?;
         self.client.names_since(Instant::now()).await?;
@@ -221,36 +221,34 @@ impl Ingest {
         if let Some(user) = &user {
             user.rights.check(Action::Produce(&stream.name))?;
         }
-        let bytes = body.bytes.clone();
         let decode = move || {
             let (expanded, mut batches) = (
                 compression.map(|it| it.expand(&bytes)).transpose()?,
-                Batches::new(window),
+                Batches::new(window, room),
             );
             match protocol {
                 Protocol::RemoteWrite => remote_write::decode(&bytes, &mut batches),
                 Protocol::Otlp => otlp::decode(expanded.as_ref().unwrap_or(&bytes), &mut batches),
             }?;
-            Ok(batches.finish())
+            batches.finish()
         };
         let decoded = self
             .decode_aside(&self.decoder(&stream), true, decode)
             .await;
         if decoded
             .as_ref()
-            .map_or_else(Rejection::is_malformed, |it| it.refused > 0)
+            .map_or_else(Rejection::is_malformed, |(it, _)| it.refused > 0)
         {
             self.client.report_rejected_request(stream.id);
         }
+        let (samples, _room) = decoded?;
         let Samples {
             batches,
-            bytes,
             newest_micros,
             refused,
             why,
-        } = decoded?;
+        } = samples;
         newest_micros.inspect(|it| self.client.report_samples(stream.id, *it));
-        body.room.set(body.bytes.len() + bytes).map_err(no_room)?;
         for mut columns in batches {
             let (added, count) = (&stream.columns[COLUMNS.len()..], columns[0].len());
             columns.extend(added.iter().map(|it| new_null_array(&it.ty.arrow(), count)));
