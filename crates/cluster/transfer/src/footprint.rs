@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use skewproof_control::ViewId;
-use skewproof_net::Setback;
+use skewproof_net::{Host, Setback};
 
 /// The most memory that all unfinished work together may take. Past it, the jobs that have taken a
 /// large part of it are given up.
@@ -73,6 +73,12 @@ impl Growth {
             && self.bytes() > MAX_GROWTH_BYTES / 8
     }
 
+    /// Whether it alone has passed the limit, and the machine has almost no memory left. Not even critical
+    /// work is worth the node, which would only meet it again after its restart.
+    pub(crate) fn is_fatal(&self, host: &dyn Host) -> bool {
+        self.bytes() > MAX_GROWTH_BYTES && host.is_short_of_memory()
+    }
+
     /// Adds input that has to wait in memory. If that is too much, the view is given up, and this
     /// never returns.
     pub async fn add_backlog(&self, bytes: usize) {
@@ -99,7 +105,7 @@ impl Drop for GivenUp<'_> {
 }
 
 impl Footprints {
-    /// Starts counting a piece of work. That of a critical view is never given up.
+    /// Starts counting a piece of work. That of a critical view is given up only to save the node.
     pub fn growth(&self, view: ViewId, is_critical: bool) -> Growth {
         Growth {
             footprints: self.clone(),

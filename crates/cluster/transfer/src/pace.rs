@@ -190,7 +190,7 @@ impl Pace {
     /// One call of a costly function cannot be paused, so a slice can overrun. The work then rests for as long
     /// as it overran. All such work together thus leaves half of the thread to everything else.
     ///
-    /// If it takes too much memory, and is not critical, the view is
+    /// If it takes too much memory, and is not critical or would end the node, the view is
     /// [given up](Footprints::given_up), and the future never ends.
     pub async fn in_slices<T: 'static>(
         &self,
@@ -209,7 +209,7 @@ impl Pace {
         );
         let (memory, mut time) = (|| host.own_memory(), Duration::ZERO);
         let (mut first_memory, mut overrun_turn) = (None, None);
-        while !growth.is_excessive() {
+        while !growth.is_excessive() && !growth.is_fatal(host) {
             let length = self.0.earned.take().max(timing::MIN_BACKGROUND_SLICE);
             let (started, before) = (host.now(), (time > timing::LONG_TASK).then(memory));
             let outcome = work.run_while(|| {

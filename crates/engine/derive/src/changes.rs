@@ -52,6 +52,25 @@ impl<'a> Changes<'a> {
         }
     }
 
+    /// Adds the weights of `more` to `pair`, if the dependent could not tell their rows apart, and none has failed.
+    /// Returns whether it did.
+    pub(crate) fn absorb(&self, pair: &mut [Contribution; 2], more: &[Contribution; 2]) -> bool {
+        let columns = &self.derivation.columns;
+        let are_alike = |(held, more): (&Contribution, &Contribution)| {
+            let mut rows = held.rows.iter().zip(&more.rows);
+            (held.failure.is_none() && more.failure.is_none() && held.rows.len() == more.rows.len())
+                && rows
+                    .all(|((a, _), (b, _))| columns.iter().all(|&at| is_identical(&a[at], &b[at])))
+        };
+        let is_absorbed = pair.iter().zip(more).all(are_alike);
+        for (held, more) in pair.iter_mut().zip(more).filter(|_| is_absorbed) {
+            for ((_, weight), (_, more)) in held.rows.iter_mut().zip(&more.rows) {
+                *weight = *weight + *more;
+            }
+        }
+        is_absorbed
+    }
+
     fn replace_row(&mut self, old: Option<&(Row, Weight)>, new: Option<&(Row, Weight)>) {
         let columns = &self.derivation.columns;
         match (old, new) {

@@ -143,18 +143,25 @@ impl OrderedGroup {
         });
         changes.replace_failure(was, is);
         for stretch @ Stretch { rows, .. } in &stretches {
-            let [mut old, mut new] = [0, 1].map(|version| match is_crowded[version] {
-                false => survey.compute(stretch, version).into_iter(),
-                true => Vec::new().into_iter(),
+            let [mut old, mut new] = [0, 1].map(|version| {
+                let rows = (!is_crowded[version]).then(|| survey.compute(stretch, version));
+                rows.into_iter().flatten()
             });
             for [earlier, later] in survey.run.rows[rows.clone()].iter().map(|it| it.copies) {
+                // Most copies of a row give what the one before gave, and then only count.
+                let mut alike = None;
                 for copy in 0..earlier.max(later).min(MAX_COPIES) {
                     skewproof_slice::spend(1);
                     let old = (copy < earlier).then(|| old.next()).flatten();
                     let new = (copy < later).then(|| new.next()).flatten();
-                    let [old, new] = [old, new].map(|it| survey.context.contribution(it));
-                    changes.replace(old, new);
+                    let pair = [old, new].map(|it| survey.context.contribution(it));
+                    if !alike.as_mut().is_some_and(|it| changes.absorb(it, &pair))
+                        && let Some([old, new]) = alike.replace(pair)
+                    {
+                        changes.replace(old, new);
+                    }
                 }
+                (alike.into_iter()).for_each(|[old, new]| changes.replace(old, new));
             }
         }
         if !stretches.is_empty() && crowded == 0 && survey.context.wants_marks() {

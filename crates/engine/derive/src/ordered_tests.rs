@@ -106,3 +106,27 @@ fn a_long_partition_is_small_and_a_running_total_starts_near_its_end() {
     let last = followed.rows.keys().next_back().expect("there are rows");
     assert_eq!(last[2].to_string(), "10000");
 }
+
+#[test]
+fn copies_of_a_row_give_what_as_many_rows_do() {
+    for calls in [
+        "lag(x, 2) OVER w, lead(x, 70) OVER w",
+        "sum(x) OVER w, rank() OVER w, dense_rank() OVER w, row_number() OVER w",
+        "sum(x) OVER (w ROWS BETWEEN 3 PRECEDING AND UNBOUNDED FOLLOWING), ntile(7) OVER w",
+        "sum(x) OVER (w GROUPS BETWEEN 1 PRECEDING AND 2 FOLLOWING), cume_dist() OVER w",
+        "sum(x) OVER (w RANGE BETWEEN 3 PRECEDING AND 1 FOLLOWING), nth_value(x, 30) OVER w",
+    ] {
+        let derivation = derivation(calls);
+        let (mut together, mut apart) = (Followed::default(), Followed::default());
+        for step in 0..4 {
+            let rows = (0..12).map(|n| (n / 2, n % 2, ((n + step) * (n + 7) % 40) as u32));
+            let copies = rows.clone().map(|(at, x, copies)| ((at, x, 0), copies));
+            together.apply(&derivation, copies);
+            let one_in_each_cell = |(at, x, copies)| {
+                (0..40).map(move |cell| ((at, x, cell as usize), u32::from(cell < copies)))
+            };
+            apart.apply(&derivation, rows.flat_map(one_in_each_cell));
+            assert!(together.rows == apart.rows, "{calls}, at step {step}");
+        }
+    }
+}

@@ -16,6 +16,9 @@ use crate::derivation::Contribution;
 use crate::reach::{Gap, Reach};
 use crate::sorted_rows::Run;
 
+/// So many copies of rows are computed at once, or two for each different row if that is more.
+const COPIES_AT_ONCE: usize = if cfg!(test) { 1 } else { 128 << 10 };
+
 /// What a partition's changes are computed with.
 pub(crate) struct Context<'a> {
     derivation: &'a Derivation,
@@ -244,36 +247,43 @@ impl<'a> Survey<'a> {
         Ok(edge)
     }
 
-    /// The fields of each copy of some rows, at one version.
-    fn copies(&self, rows: Range<usize>, version: usize) -> Vec<Row> {
-        let copies = |row: usize| (0..self.run.rows[row].copies[version]).map(move |_| row);
-        let copies = rows.flat_map(copies).inspect(|_| skewproof_slice::spend(1));
-        Vec::from_iter(copies.map(|row| self.fields(row).clone()))
+    /// The fields and the copies of those of some rows that one version has.
+    fn copies(&self, rows: Range<usize>, version: usize) -> Vec<(&Row, usize)> {
+        let copies = |row: usize| self.run.rows[row].copies[version] as usize;
+        let rows = rows.inspect(|_| skewproof_slice::spend(1));
+        let rows = rows.filter(|row| copies(*row) > 0);
+        Vec::from_iter(rows.map(|row| (self.fields(row), copies(row))))
     }
 
     /// The fields and the calls' results of each copy of a stretch's rows, at one version.
-    pub fn compute(&self, stretch: &Stretch, version: usize) -> Vec<Result<Row, SqlError>> {
+    /// A few records can join into millions of copies, so they are computed only as they are taken.
+    pub fn compute(
+        &self,
+        stretch: &Stretch,
+        version: usize,
+    ) -> impl Iterator<Item = Result<Row, SqlError>> {
         let before = |end: usize| {
             let rows = &self.run.rows[stretch.seen.start..end];
             rows.iter().map(|it| it.copies[version] as usize).sum()
         };
         let wanted: Range<usize> = before(stretch.rows.start)..before(stretch.rows.end);
-        if wanted.is_empty() {
-            return Vec::new();
-        }
-        let (rows, none) = (
-            self.copies(stretch.seen.clone(), version),
-            Prefix::default(),
-        );
-        let prefix = stretch.mark.map_or(&none, |it| &it.prefix);
-        window_rows(&self.context.ordering.window, prefix, rows, wanted)
+        let most = COPIES_AT_ONCE.max(2 * stretch.seen.len());
+        wanted.clone().step_by(most).flat_map(move |first| {
+            let (rows, none) = (
+                self.copies(stretch.seen.clone(), version),
+                Prefix::default(),
+            );
+            let prefix = stretch.mark.map_or(&none, |it| &it.prefix);
+            let some = first..wanted.end.min(first + most);
+            window_rows(&self.context.ordering.window, prefix, &rows, some)
+        })
     }
 
     /// The mark after these `rows`, which follow those of `before`, at the later version.
     pub fn mark(&self, before: &Prefix, rows: Range<usize>) -> Mark {
         Mark {
             peers: self.peers(rows.end).into(),
-            prefix: before.after(&self.context.ordering.window, self.copies(rows, 1)),
+            prefix: before.after(&self.context.ordering.window, &self.copies(rows, 1)),
         }
     }
 }

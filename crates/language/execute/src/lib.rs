@@ -36,7 +36,7 @@ use join::HashTable;
 use memory::Reservation;
 pub use memory::{Allowance, Budget, rows_bytes};
 pub use sort::order_inputs;
-pub use stretch::{Prefix, window_rows};
+pub use stretch::{CopiedRows, Prefix, window_rows};
 
 /// How many rows or expressions are handled between calls of `pause`.
 const STEPS_PER_PAUSE: u32 = 32;

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use skewproof_query::plan::{FrameBound, Reducer, Window, WindowCall, WindowFunction};
-use skewproof_query::{Row, SqlError};
+use skewproof_query::{Row, SqlError, Value};
 
 use crate::accumulator::Accumulator;
 use crate::sort::Sorted;
@@ -12,6 +12,9 @@ use crate::{Budget, Executor};
 
 /// An aggregate of some rows. It lacks some of them if that is an error.
 pub(crate) type Total = (Accumulator, Result<(), SqlError>);
+
+/// Consecutive rows of one partition, in order, each with the number of its copies.
+pub type CopiedRows<'a> = [(&'a Row, usize)];
 
 /// What ranks and running totals need of a partition's first rows. Those end with a group of peers.
 #[derive(Default)]
@@ -40,7 +43,7 @@ impl Prefix {
 
     /// The prefix that also has the next `rows`.
     #[must_use]
-    pub fn after(&self, window: &Window, rows: Vec<Row>) -> Self {
+    pub fn after(&self, window: &Window, rows: &CopiedRows) -> Self {
         with_partition(window, self, rows, |partition| {
             let total = |(at, (_, call)): (usize, &(_, WindowCall))| match &call.function {
                 WindowFunction::Aggregate(measure) if Self::serves(call) => {
@@ -62,22 +65,22 @@ impl Prefix {
     }
 }
 
-/// Each of the `wanted` rows, followed by the results of the window's calls. `rows` are consecutive rows
-/// of one partition, in order, and follow those of `prefix`. An error spoils only the row whose result it is.
+/// Each of the `wanted` rows, followed by the results of the window's calls. Each copy counts as a row, and
+/// `rows` follow those of `prefix`. An error spoils only the row whose result it is.
 pub fn window_rows(
     window: &Window,
     prefix: &Prefix,
-    rows: Vec<Row>,
+    rows: &CopiedRows,
     wanted: Range<usize>,
 ) -> Vec<Result<Row, SqlError>> {
-    let with_room = |row: &Row| {
+    let with_room = |row: &[Value]| {
         skewproof_slice::spend(1);
         let mut result = Row::with_capacity(row.len() + window.calls.len());
         result.extend_from_slice(row);
         Ok(result)
     };
-    let mut results = Vec::from_iter(rows[wanted.clone()].iter().map(with_room));
     with_partition(window, prefix, rows, |partition| {
+        let mut results = Vec::from_iter(wanted.clone().map(|it| with_room(partition.fields(it))));
         for (at, (_, call)) in window.calls.iter().enumerate() {
             let ended =
                 partition.call(call, prefix.total(at), wanted.clone(), &mut |row, value| {
@@ -92,32 +95,39 @@ pub fn window_rows(
                 results.fill(Err(error));
             }
         }
-    });
-    results
+        results
+    })
 }
 
 fn with_partition<T>(
     window: &Window,
     prefix: &Prefix,
-    rows: Vec<Row>,
+    rows: &CopiedRows,
     work: impl FnOnce(&Partition) -> T,
 ) -> T {
-    let carried = Vec::from_iter(0..rows.first().map_or(0, Vec::len));
+    let carried = Vec::from_iter(0..rows.first().map_or(0, |(row, _)| row.len()));
     let sorted = |carried: Row| Sorted {
         keys: (window.order.iter())
             .map(|key| key.expr.eval(&carried).unwrap_or_default())
             .collect(),
         carried,
     };
-    let rows = rows.into_iter().inspect(|_| skewproof_slice::spend(1));
-    let rows = Vec::from_iter(rows.map(sorted));
+    let mut ends = Vec::new();
+    if rows.iter().any(|(_, copies)| *copies != 1) {
+        ends.extend(rows.iter().scan(0, |end, (_, copies)| {
+            *end += copies;
+            Some(*end)
+        }));
+    }
+    let rows = rows.iter().inspect(|_| skewproof_slice::spend(1));
+    let rows = Vec::from_iter(rows.map(|(row, _)| sorted(Row::clone(row))));
     let budget = Budget::new(Box::new(|_| Ok(())));
     let pause = || {
         skewproof_slice::spend(crate::STEPS_PER_PAUSE as usize);
         Ok(())
     };
     let executor = Executor::new(&[], &budget, &pause, vec![None; carried.len()]);
-    let mut partition = Partition::new(&executor, &window.order, &carried, &rows);
+    let mut partition = Partition::new(&executor, &window.order, &carried, &rows, &ends);
     partition.earlier = (prefix.rows, prefix.groups);
     work(&partition)
 }

@@ -21,8 +21,11 @@ pub(crate) struct Partition<'p, 'a> {
     executor: &'p Executor<'a>,
     order: &'p [SortKey],
     carried: &'p [ColumnId],
-    rows: &'p [Sorted],
-    /// For each row, the number of its group of peers.
+    /// Each stands for one row, or for some copies of it.
+    sorted: &'p [Sorted],
+    /// How many rows there are up to the end of each of those. Empty if each stands for one.
+    ends: &'p [usize],
+    /// For each of them, the number of its group of peers.
     group_of: Vec<usize>,
     /// The first row of each group of peers, and then the number of rows.
     group_starts: Vec<usize>,
@@ -48,7 +51,7 @@ impl Executor<'_> {
         let width = window.partition.len();
         for rows in rows.chunk_by(|a, b| a.keys[..width] == b.keys[..width]) {
             let mut memory = self.budget.reserve();
-            let partition = Partition::new(self, &window.order, carried, rows);
+            let partition = Partition::new(self, &window.order, carried, rows, &[]);
             let mut results = Vec::new();
             for (_, call) in &window.calls {
                 let mut values = vec![Value::Null; rows.len()];
@@ -75,18 +78,20 @@ impl<'p, 'a> Partition<'p, 'a> {
         executor: &'p Executor<'a>,
         order: &'p [SortKey],
         carried: &'p [ColumnId],
-        rows: &'p [Sorted],
+        sorted: &'p [Sorted],
+        ends: &'p [usize],
     ) -> Self {
         let (mut group_of, mut group_starts) = (Vec::new(), vec![0]);
-        for (number, peers) in rows.chunk_by(|a, b| a.keys == b.keys).enumerate() {
+        for (number, peers) in sorted.chunk_by(|a, b| a.keys == b.keys).enumerate() {
             group_of.extend(std::iter::repeat_n(number, peers.len()));
-            group_starts.push(group_of.len());
+            group_starts.push(*ends.get(group_of.len() - 1).unwrap_or(&group_of.len()));
         }
         Self {
             executor,
             order,
             carried,
-            rows,
+            sorted,
+            ends,
             group_of,
             group_starts,
             earlier: (0, 0),
@@ -95,18 +100,35 @@ impl<'p, 'a> Partition<'p, 'a> {
 
     /// How many rows it has, and how many groups of peers.
     pub fn size(&self) -> (usize, usize) {
-        (self.rows.len(), self.group_starts.len() - 1)
+        (self.len(), self.group_starts.len() - 1)
+    }
+
+    fn len(&self) -> usize {
+        *self.ends.last().unwrap_or(&self.sorted.len())
+    }
+
+    /// Which of the sorted ones stands for a row.
+    fn place(&self, row: usize) -> usize {
+        match self.ends {
+            [] => row,
+            ends => ends.partition_point(|end| *end <= row),
+        }
+    }
+
+    /// A row's carried values.
+    pub fn fields(&self, row: usize) -> &'p [Value] {
+        &self.sorted[self.place(row)].carried
     }
 
     /// The aggregate of the `earlier` rows and all of its own.
     pub fn total(&self, measure: &Measure, earlier: Option<&Total>) -> Total {
         let ((mut accumulator, added), mut held) =
             (start(measure, earlier), self.executor.budget.reserve());
-        let add = |row: &Sorted| {
-            self.executor.load(self.carried, &row.carried)?;
+        let add = |row| {
+            self.executor.load(self.carried, self.fields(row))?;
             (self.executor).accumulate(&mut accumulator, measure, &mut held)
         };
-        let added = added.and_then(|()| self.rows.iter().try_for_each(add));
+        let added = added.and_then(|()| (0..self.len()).try_for_each(add));
         (accumulator, added)
     }
 
@@ -142,7 +164,7 @@ impl<'p, 'a> Partition<'p, 'a> {
     }
 
     fn value(&self, call: &WindowCall, row: usize) -> Result<Value, SqlError> {
-        let (rows, group) = (self.rows.len(), self.group_of[row]);
+        let (rows, group) = (self.len(), self.group_of[self.place(row)]);
         let peers = self.group_starts[group]..self.group_starts[group + 1];
         let count = |count: usize| Value::Int(count as i64);
         let at = |expr, row: Option<usize>| row.map_or(Ok(Value::Null), |row| self.eval(expr, row));
@@ -224,7 +246,7 @@ impl<'p, 'a> Partition<'p, 'a> {
                     let mut more = (frame.start..covered.start).chain(covered.end..frame.end);
                     added = added.and_then(|()| {
                         more.try_for_each(|row| {
-                            self.executor.load(self.carried, &self.rows[row].carried)?;
+                            self.executor.load(self.carried, self.fields(row))?;
                             (self.executor).accumulate(&mut accumulator, measure, &mut held)
                         })
                     });
@@ -249,15 +271,19 @@ impl<'p, 'a> Partition<'p, 'a> {
             from.saturating_add_signed(distance as isize).min(most)
         };
         let by_groups = |distance| {
-            self.group_starts[moved(self.group_of[row], distance, self.group_starts.len() - 1)]
+            self.group_starts[moved(
+                self.group_of[self.place(row)],
+                distance,
+                self.group_starts.len() - 1,
+            )]
         };
         let (key, limit) = match bound {
-            FrameBound::Unbounded => return Ok(if is_end { self.rows.len() } else { 0 }),
-            FrameBound::Rows(distance) => return Ok(moved(row, *distance, self.rows.len())),
+            FrameBound::Unbounded => return Ok(if is_end { self.len() } else { 0 }),
+            FrameBound::Rows(distance) => return Ok(moved(row, *distance, self.len())),
             FrameBound::Groups(distance) => return Ok(by_groups(*distance)),
             FrameBound::Range { key, limit } => (key, self.eval(limit, row)?),
         };
-        let (mut low, mut high) = (0, self.rows.len());
+        let (mut low, mut high) = (0, self.len());
         while low < high {
             let middle = low.midpoint(high);
             let order = self.order[0].compare(&self.eval(key, middle)?, &limit);
@@ -271,7 +297,7 @@ impl<'p, 'a> Partition<'p, 'a> {
     }
 
     fn eval(&self, expr: &Expr, row: usize) -> Result<Value, SqlError> {
-        self.executor.load(self.carried, &self.rows[row].carried)?;
+        self.executor.load(self.carried, self.fields(row))?;
         self.executor.eval(expr)
     }
 
