@@ -321,6 +321,9 @@ These twelve explain most of the design. Read them in this order.
 - [One record thawed all the frozen rows of its key](bug-hot-key-thawed-all.md)
 - [A recovery thawed every row that joins a table](bug-resync-thawed-all.md)
 - [Long texts were left out of pages and of the memory of reads](bug-wide-pages.md)
+- [One answer of a cell could be as large as the whole result](bug-answers-without-a-bound.md)
+- [Subscriptions with large limits took a worker past its own](bug-watches-without-a-limit.md)
+- [A gateway passed its limit by distinct values and by samples](bug-gateway-counted-too-late.md)
 - [Small HTTP requests took a gateway or a worker past its limits](bug-swollen-requests.md)
 - [Acknowledged records that ended every router](bug-unreadable-records.md)
 - [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)

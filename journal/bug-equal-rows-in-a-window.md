@@ -6,8 +6,14 @@ An independent tester (a model) found this.
 
 **The cause.** Every copy of a row was written out with no pause, and memory is measured only at pauses.
 
-**The fix.** Those loops now pause, so the limit on a view's expressions applies. A critical view is exempt from that limit, and so is not cured.
+**The fix.** Those loops now pause, so the limit on a view's expressions applies. A critical view is exempt from that limit, so a second fix followed:
 
-**The test.** There is no regression test yet. The tester's script holds for a join.
+- A partition holds each different row once, with the number of its copies. Results are computed for 128K copies at a time.
+- Copies whose results the dependent cannot tell apart become one change with a weight.
+- If they all differ, as with `row_number`, the changes are as many as the copies. Work that has taken over 512 MB is now given up, even a critical view's, once the machine has almost no memory left.
+  The view is then detached, with that reason, and the router lives. No test covers this last step.
 
-**The cost.** One count for each copy.
+**The tests.** The last of [`test_wide_answers.py`](../tests/isolation/test_wide_answers.py) was seen to fail without the second fix, at 996 MiB.
+[`ordered_tests.rs`](../crates/engine/derive/src/ordered_tests.rs) compares copies with as many separate rows.
+
+**The cost.** One count and one binary search for each copy. An aggregate starts again for each 128K copies.

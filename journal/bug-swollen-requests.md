@@ -17,5 +17,5 @@ An independent tester (a model) found these.
 ## What remains
 
 - The pages of an export that waits for its client were in no pool. [Now they are](one-gateway-limit.md).
-- A page of a read ends only after a whole stride of groups, however long their lists are.
-- A worker does not count the keys of the rows that subscriptions follow.
+- A page of a read ended only after a whole stride of groups, however long their lists were. [Now it ends by bytes](bug-answers-without-a-bound.md).
+- A worker did not count the keys of the rows that subscriptions follow. [Now it does](bug-watches-without-a-limit.md).

@@ -6,8 +6,8 @@ An independent tester (a model) found this.
 
 **The cause.** Pages and claims counted items.
 
-**The fix.** A scan's page counts each 2 KiB as one more item. Results and aggregates count their texts. A subscription's changes, gathered groups and exports are still not bounded so.
+**The fix.** A scan's page counts each 2 KiB as one more item. Results and aggregates count their texts. A subscription's changes, gathered groups and exports [were bounded later](bug-answers-without-a-bound.md).
 
-**The test.** `long_texts_end_pages_sooner_and_count_against_the_memory_limit`. The tester's script holds for a read of a join, and still fails for a subscription to it.
+**The test.** `long_texts_end_pages_sooner_and_count_against_the_memory_limit`.
 
 **The cost.** Wide rows take more round trips.

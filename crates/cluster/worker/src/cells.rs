@@ -27,7 +27,7 @@ use skewproof_net::{
     Caller, DeferredRows, DerivedFrame, Host, LateRows, Load, Section, Setback, ViewWork, Work,
 };
 use skewproof_query::ViewOptions;
-use skewproof_serve::{Answering, Responder};
+use skewproof_serve::{Answering, Responder, WatchMemory};
 use skewproof_slice::contain;
 use skewproof_transfer::Loading;
 use tokio::time::Instant;
@@ -79,6 +79,8 @@ pub struct Cells {
     stalled_shadows: BTreeSet<CellId>,
     /// Those that are lent.
     lent: BTreeSet<CellId>,
+    /// Bounds what all their readers' watches hold.
+    pub watch_memory: WatchMemory,
 }
 
 /// What the worker knows about one view of the layout, which need not have a cell here.
@@ -687,7 +689,8 @@ impl Cells {
             hosted.subscribed.note(reader, [since, version]);
             cache
         });
-        let mut responder = cache.flatten().unwrap_or_default();
+        let new = || Responder::default().within(&self.watch_memory);
+        let mut responder = cache.flatten().unwrap_or_else(new);
         Some(Box::new(CellRead {
             cell,
             reader,

@@ -101,7 +101,7 @@ pub async fn run(
         quiet_ticks: 0,
         senders: Senders::default(),
         assembly: Assembly::default(),
-        cells: Cells::default(),
+        cells: reads::cells_within(limits.memory),
         schedule: Schedule::default(),
         gate: Gate::default(),
         late: Vec::new(),

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use skewproof_control::{CellId, Version, timing};
 use skewproof_net::{Caller, Endpoint, Reply, Work};
-use skewproof_serve::{Answering, Request, Responder, Response};
+use skewproof_serve::{Answering, Request, Responder, Response, WatchMemory};
 use tokio::time::Instant;
 
 use crate::cells::Cells;
@@ -29,6 +29,19 @@ const MAX_RUNNING_LONG_READS: usize = 8;
 const SHORT_READS_WEIGHT: u32 = 3;
 /// A request stays urgent for this much work, so that a costly subscription cannot crowd out other views.
 const URGENT_FOR: Duration = Duration::from_millis(100);
+/// Subscriptions may take one part in this many of a worker's memory limit, or this much if that is more.
+const WATCHES_DIVISOR: u64 = 4;
+const MIN_WATCHES_BYTES: u64 = 128 << 20;
+
+/// No cells yet, of a worker that has this memory limit.
+pub fn cells_within(limit: Option<u64>) -> Cells {
+    let mut cells = Cells::default();
+    if let Some(limit) = limit {
+        let bytes = MIN_WATCHES_BYTES.max(limit / WATCHES_DIVISOR);
+        cells.watch_memory = WatchMemory::new(bytes as usize);
+    }
+    cells
+}
 
 #[derive(Default)]
 pub struct Reads {

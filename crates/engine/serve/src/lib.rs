@@ -39,7 +39,7 @@ mod gateway;
 mod protocol;
 pub mod ranking;
 
-pub use cell::{Answering, PageLimits, Responder};
+pub use cell::{Answering, PageLimits, Responder, WatchMemory};
 pub use gateway::*;
 pub use protocol::error_rows::{Errors, Unit};
 pub use protocol::record_buckets::{BucketPage, RecordBuckets, RecordGrouping};

@@ -12,6 +12,7 @@ use skewproof_join::{Entry, RootRows, STRIDE};
 use skewproof_query::{Row, SqlError, Value};
 
 use crate::cell::PageLimits;
+use crate::cell::answer_room::{part_text_bytes, text_bytes};
 use crate::cell::local::Local;
 use crate::protocol::aggregate::{
     AggregatePage, AggregatePass, Bucketing, Buckets, CallState, ITEM_BYTES, Leaders, finish,
@@ -37,6 +38,10 @@ pub(crate) struct Aggregator {
     /// The ids under `below` have yet to be read: all of them, or only those `listed`.
     below: u32,
     listed: Option<Vec<u32>>,
+    /// Where the page starts, if it is read a stride at a time. One that a stride overfills is read again, row by row.
+    start: Option<u32>,
+    /// The bytes of the texts in the page's parts.
+    part_bytes: usize,
     buckets: Buckets,
     confined_items: usize,
     page: AggregatePage,
@@ -68,8 +73,7 @@ impl Aggregator {
         let below = page.below.unwrap_or(u32::MAX);
         let max_rows =
             (limits.rows_by_index).max((local.reading.id_count() / INDEX_SHARE) as usize);
-        let mut listed = (local.look_up(&bucketing.search.keys, max_rows)).map(|(ids, _)| ids);
-        (listed.iter_mut()).for_each(|ids| ids.retain(|id| *id < below));
+        let listed = (local.look_up(&bucketing.search.keys, max_rows)).map(|(ids, _)| ids);
         Ok(Self {
             share,
             max_items: page.items as usize,
@@ -77,6 +81,8 @@ impl Aggregator {
             bucket_spans: may_rank.then(|| Spans::new(plan, &variables)),
             below,
             listed,
+            start: bucketing.search.is_cheap.then_some(below),
+            part_bytes: 0,
             buckets: Buckets::new(bucketing.clone()),
             confined_items: 0,
             page: AggregatePage::default(),
@@ -90,33 +96,40 @@ impl Aggregator {
 
     /// Reads a few more rows, and sets `rows` to their number. Returns the page once it is done.
     pub fn step(&mut self, local: Local<'_>, rows: &mut usize) -> Option<AggregatePage> {
-        let most = if self.bucketing.search.is_cheap {
-            STRIDE
-        } else {
-            1
-        };
+        let most = if self.start.is_some() { STRIDE } else { 1 };
         if self.ranking.is_some() {
             *rows = most;
             return self.rank(local, most);
         }
-        let ids = match &mut self.listed {
-            Some(ids) => ids.split_off(ids.len().saturating_sub(most)),
+        let ids = match &self.listed {
+            Some(ids) => {
+                let end = ids.partition_point(|id| *id < self.below);
+                ids[end.saturating_sub(most)..end].to_vec()
+            }
             None => Vec::from_iter(local.reading.ids_below(self.below, most)),
         };
         (self.below, *rows) = (ids.first().copied().unwrap_or(0), ids.len());
         let mut wanted = Vec::new();
         (local.reading).with_root_rows(&ids, |roots| self.prefilter(local, roots, &mut wanted));
+        let mut is_overfull = false;
         local.reading.entries(&wanted, |entry| {
-            if self.page.error.is_none() {
+            is_overfull |= self.bytes() > local.answer.limits.answer_bytes && self.start.is_some();
+            if self.page.error.is_none() && !is_overfull {
                 self.page.error = self.add(local, entry).err();
             }
         });
+        if let Some(start) = self.start.take_if(|_| is_overfull) {
+            (self.below, self.buckets) = (start, Buckets::new(self.bucketing.clone()));
+            (self.page, self.part_bytes, self.confined_items) = Default::default();
+            return None;
+        }
         let items = self.buckets.table.items - self.confined_items
             + self.page.parts.len()
-            + self.page.parts.tally_bytes / ITEM_BYTES
+            + (self.page.parts.tally_bytes + self.part_bytes) / ITEM_BYTES
             + self.page.rows.items();
         self.rows_left = self.rows_left.saturating_sub(*rows);
         let is_full = items >= self.max_items
+            || self.bytes() > local.answer.limits.answer_bytes
             || self.confined_items >= MAX_CONFINED_ITEMS
             || (self.rows_left == 0 && self.confined_items < self.max_items);
         if self.page.error.is_none() && self.below > 0 && !is_full {
@@ -131,6 +144,12 @@ impl Aggregator {
         self.page.buckets = buckets.table.into_list();
         self.page.rest = Some(self.below).filter(|below| *below > 0);
         Some(std::mem::take(&mut self.page))
+    }
+
+    /// About the memory of what the page would send now.
+    fn bytes(&self) -> usize {
+        let buckets = (self.buckets.table.items - self.confined_items) * ITEM_BYTES;
+        buckets + self.part_bytes + self.page.rows.bytes()
     }
 
     /// Adds to `wanted` the ids that this pass is about, as far as their keys tell.
@@ -172,9 +191,13 @@ impl Aggregator {
         }
         let group = || Group::new(&[], entry.partial());
         if self.share.is_some() {
-            match self.bucketing.key_columns {
-                Some(_) => self.page.parts.push_key(&self.key),
-                None => self.page.parts.push(&self.key, group()),
+            self.part_bytes += text_bytes(&self.key);
+            if self.bucketing.key_columns.is_some() {
+                self.page.parts.push_key(&self.key);
+            } else {
+                let part = group();
+                self.part_bytes += part_text_bytes(&part);
+                self.page.parts.push(&self.key, part);
             }
             return Ok(());
         }

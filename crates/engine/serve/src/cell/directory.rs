@@ -95,6 +95,10 @@ impl Directory {
         self.watches[*self.positions.get(&id)?].as_mut()
     }
 
+    pub fn has(&self, id: WatchId) -> bool {
+        self.positions.contains_key(&id)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.positions.is_empty()
     }

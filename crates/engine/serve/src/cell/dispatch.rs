@@ -22,6 +22,8 @@ pub(crate) struct Pass<'a> {
     pub seen: usize,
     /// How many items have been added to reports.
     pub reported: usize,
+    /// The first entry that a one-off read had no room for. It has passed over the later ones too.
+    pub unseen: Option<u32>,
     /// Whether every watch [lists everything](listing), and whether the rows are the keys.
     is_listing: bool,
     shows_keys: bool,
@@ -96,6 +98,7 @@ impl<'a> Pass<'a> {
             prefiltered: 0,
             seen: 0,
             reported: 0,
+            unseen: None,
             key: vec![Value::Null; local.view.group_keys],
             fingerprints: vec![Vec::new(); local.view.group_keys],
             group_hashes: Vec::new(),
@@ -175,6 +178,11 @@ impl Observer for Pass<'_> {
     }
 
     fn observe_again(&mut self, entry: Entry<'_>, same: u64) -> Reminders {
+        let answer = self.local.answer;
+        if answer.is_full() && !answer.is_standing && !self.local.has_distinct() {
+            self.unseen.get_or_insert(entry.id());
+            return Reminders::NONE;
+        }
         self.seen += 1;
         if self.is_listing {
             let list = |watch: &mut Watch| {

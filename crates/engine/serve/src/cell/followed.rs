@@ -11,12 +11,12 @@ use hashbrown::HashTable;
 use skewproof_hash::Seed;
 use skewproof_query::Value;
 
-use crate::Key;
 use crate::cell::bloom::BloomFilter;
 use crate::protocol::WatchId;
 use crate::protocol::key_hash::hash_key;
 use crate::ranking::Want;
 use crate::ranking::tally::Margin;
+use crate::{Key, Map};
 
 struct Group {
     hash: u64,
@@ -69,6 +69,21 @@ pub(crate) struct Followed {
 }
 
 impl Followed {
+    /// How many groups it has, other than the mirrored ones.
+    pub fn len(&self) -> usize {
+        self.groups.len()
+    }
+
+    /// How many of those each of these watches has, if it has any.
+    pub fn sizes_of(&self, watches: &BTreeSet<WatchId>) -> Vec<(usize, WatchId)> {
+        let mut sizes = Map::<WatchId, usize>::default();
+        if !watches.is_empty() {
+            (self.groups.iter()).for_each(|held| *sizes.entry(held.watch).or_default() += 1);
+        }
+        let wanted = sizes.into_iter().filter(|(id, _)| watches.contains(id));
+        wanted.map(|(id, size)| (size, id)).collect()
+    }
+
     /// Sets `wanted` for each group that some watch may follow. `passed` only saves an allocation.
     pub fn prefilter(&self, hashes: &[u64], passed: &mut Vec<usize>, wanted: &mut [bool]) {
         self.bloom.pass(hashes, passed);
@@ -180,6 +195,7 @@ impl Followed {
     pub fn close(&mut self, watches: &BTreeSet<WatchId>) {
         if !watches.is_empty() {
             self.groups.retain(|held| !watches.contains(&held.watch));
+            (self.groups).shrink_to(2 * self.groups.len(), |held| held.hash);
             self.mirrored.retain(|held| !watches.contains(&held.1));
             self.mirrored
                 .shrink_to(2 * self.mirrored.len(), |held| held.0);

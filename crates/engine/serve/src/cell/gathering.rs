@@ -5,9 +5,13 @@
 
 use skewproof_join::{Reading, STRIDE};
 
+use crate::cell::answer_room::{place, text_bytes};
 use crate::cell::local::Local;
-use crate::cell::share::{Counting, Share};
+use crate::cell::share::{Counting, Share, VALUE_BYTES};
 use crate::{Key, Map, Set};
+
+/// Groups that are gathered together may take this many times the bytes of an answer.
+const ANSWERS_GATHERED: usize = 4;
 
 #[derive(Default)]
 pub(crate) struct Gathering {
@@ -24,6 +28,8 @@ pub(crate) struct Gathering {
     changed: Vec<u32>,
     /// Whether every group lies wholly in this cell.
     is_whole: bool,
+    /// About the memory of the values that the fresh groups list.
+    listed_bytes: usize,
 }
 
 impl Gathering {
@@ -93,8 +99,24 @@ impl Gathering {
         }
         let ids = (self.unread).split_off(self.unread.len().saturating_sub(STRIDE));
         let counting = Counting::new(local, self.is_whole);
-        add_entries(local, &counting, &ids, &mut self.fresh);
+        self.listed_bytes += add_entries(local, &counting, &ids, &mut self.fresh);
         Some(ids.len())
+    }
+
+    /// If the fresh groups have grown too large, gives up the half with the lower [places](place). Returns those,
+    /// and how many are left.
+    pub fn shed(&mut self, local: Local<'_>) -> Option<(Vec<Key>, usize)> {
+        let most_bytes = local.answer.limits.answer_bytes;
+        if self.listed_bytes / ANSWERS_GATHERED <= most_bytes || self.fresh.len() < 2 {
+            return None;
+        }
+        let mut places = Vec::from_iter(self.fresh.keys().map(|key| place(local.view, key)));
+        let least = *places.select_nth_unstable(self.fresh.len() / 2).1;
+        let shed = (self.fresh).extract_if(|key, _| place(local.view, key) < least);
+        let shed = Vec::from_iter(shed.map(|(key, _)| key));
+        self.unsought.retain(|key| self.fresh.contains_key(key));
+        self.listed_bytes = (self.fresh.values().map(Share::listed_bytes)).sum();
+        Some((shed, self.fresh.len()))
     }
 
     /// Each group's share, which is empty if it has no entry.
@@ -105,18 +127,25 @@ impl Gathering {
     }
 }
 
+/// Returns about the memory of the values that the shares have come to list.
 fn add_entries(
     local: Local<'_>,
     counting: &Counting<'_>,
     ids: &[u32],
     shares: &mut Map<Key, Share>,
-) {
-    let mut keys = Vec::new();
+) -> usize {
+    let (mut keys, mut bytes) = (Vec::new(), 0);
     local.reading.entries(ids, |entry| {
         keys.clear();
         keys.extend((0..local.view.keys.len()).map(|key| entry.key_value(key)));
         if let Some(share) = shares.get_mut(&keys[..local.view.group_keys]) {
+            let before = share.group.listed_values();
             share.add(counting, entry.id(), &keys, &entry.partial());
+            let added = share.group.listed_values() - before;
+            if added > 0 {
+                bytes += added * VALUE_BYTES + text_bytes(&keys[local.view.group_keys..]);
+            }
         }
     });
+    bytes
 }

@@ -10,6 +10,7 @@ use skewproof_join::{Bounds, FIRST_FROZEN_ID, Reading, RootRows};
 use skewproof_query::{Value, View};
 
 use crate::Key;
+use crate::cell::answer_room::AnswerRoom;
 use crate::protocol::key_set::KeySet;
 use crate::ranking::Scales;
 
@@ -21,6 +22,7 @@ pub(crate) struct Local<'a> {
     pub spans: Option<&'a Spans>,
     /// For each DISTINCT argument, the spans of one group's values. Empty until the plan is known.
     pub value_spans: &'a [Spans],
+    pub answer: &'a AnswerRoom,
 }
 
 /// What is known of a group without making its key.

@@ -8,10 +8,12 @@
 //! | `followed` | the groups whose every change must be reported |
 //! | `local`, `gathering` | the cell's entries at a version, and their gathering into groups |
 //! | `share` | the cell's share of one group, which a subscription keeps up to date if it is large |
+//! | `answer_room`, `watch_memory` | the limits on one answer's bytes, and on what a worker's watches hold |
 //! | `aggregator` | the cell's share of an ad hoc aggregate |
 //! | `bloom` | the Bloom filter in front of the hash tables of `directory` and `followed` |
 
 mod aggregator;
+mod answer_room;
 mod bloom;
 mod directory;
 mod dispatch;
@@ -21,5 +23,7 @@ mod local;
 mod responder;
 mod share;
 mod watch;
+mod watch_memory;
 
 pub use responder::{Answering, PageLimits, Responder};
+pub use watch_memory::WatchMemory;

@@ -17,6 +17,7 @@ use skewproof_aggregate::{Group, Multiset, Partial, RunningPartial, add_value, r
 use skewproof_query::{Argument, Function, Value, View};
 
 use crate::PageLimits;
+use crate::cell::answer_room::part_text_bytes;
 use crate::cell::local::Local;
 use crate::protocol::parts::PartList;
 
@@ -24,7 +25,7 @@ use crate::protocol::parts::PartList;
 pub(crate) const NO_ID: u32 = u32::MAX;
 
 /// About the memory for a value in a multiset, and for an id in a set.
-const VALUE_BYTES: usize = 80;
+pub(crate) const VALUE_BYTES: usize = 80;
 const ID_BYTES: usize = 8;
 /// A reader's kept shares may always take this much of one cell's worker.
 const MIN_ROOM_BYTES: usize = 64 << 20;
@@ -195,6 +196,11 @@ impl Share {
         (self.group.listed_values() + counted + items) * VALUE_BYTES + ids * ID_BYTES
     }
 
+    /// About the memory of its listed values, with their texts.
+    pub fn listed_bytes(&self) -> usize {
+        self.group.listed_values() * VALUE_BYTES + part_text_bytes(&self.group)
+    }
+
     /// Takes in the entry that has this id and these keys.
     pub fn add(&mut self, counting: &Counting<'_>, id: u32, keys: &[Value], partial: &Partial) {
         (self.id, self.entries) = (self.id.min(id), self.entries + 1);
@@ -251,8 +257,9 @@ impl Share {
         }
     }
 
-    /// Adds it to `parts`: as changes if the gateway has it already, and otherwise in full.
-    pub fn send(&mut self, key: &[Value], parts: &mut PartList) {
+    /// Adds it to `parts`: as changes if the gateway has it already, and otherwise in full. Returns the bytes of
+    /// the texts that it has added.
+    pub fn send(&mut self, key: &[Value], parts: &mut PartList) -> usize {
         let none = vec![Multiset::new(); self.group.distinct.len()];
         match self.keeping.as_mut().and_then(|it| it.unsent.replace(none)) {
             Some(distinct) => {
@@ -261,9 +268,14 @@ impl Share {
                     distinct,
                     counted: self.group.counted.clone(),
                 };
+                let bytes = part_text_bytes(&changes);
                 parts.push_changes(key, changes);
+                bytes
             }
-            None => parts.push(key, self.group.clone()),
+            None => {
+                parts.push(key, self.group.clone());
+                part_text_bytes(&self.group)
+            }
         }
     }
 

@@ -215,7 +215,7 @@ impl Response {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub reports: Vec<(WatchId, WatchReport)>,
-    /// The entries with ids under this have yet to be scanned.
+    /// The entries with ids under this have yet to be scanned. If groups have many entries, it is a group's place.
     pub rest: Option<u32>,
     /// About how many entries the cell has. It only guides the choice of how parts are reported.
     pub entries: u32,
@@ -259,8 +259,8 @@ pub(crate) struct WatchReport {
     pub formulas: Formulas,
     /// The cell had more candidates than the depth allows, and tightened its own threshold to this.
     pub threshold: Option<Rank>,
-    /// Whether a subscription's watch is waiting for a scan, if that has changed. Until the scan has
-    /// ended, the reports may lack any group.
+    /// Whether a subscription's watch is waiting for a scan or has put off groups, if that has changed.
+    /// Meanwhile the reports may lack any group, and any change to a group that was put off.
     pub is_scanning: Option<bool>,
     /// Whether every part has now been judged by the finer [precision](WatchCommand::Precision).
     pub is_refined: bool,

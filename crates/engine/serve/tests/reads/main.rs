@@ -19,4 +19,5 @@ mod random;
 mod readers;
 #[path = "../support/mod.rs"]
 mod support;
+mod wide;
 mod world;

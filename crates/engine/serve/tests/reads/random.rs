@@ -533,6 +533,29 @@ fn run(seed: u64, on_error: OnError, policy: HeavyPolicy, losses: Losses) {
     run_view(seed, dice, (definition, query), on_error, policy, losses);
 }
 
+/// From this seed on, every item is wide, and an answer has room for only a few.
+const FIRST_SEED_OF_SMALL_ANSWERS: u64 = 1 << 20;
+
+/// Returns whether pages are small, and whether answers are.
+fn choose_limits(seed: u64, dice: &mut StdRng, world: &mut World) -> (bool, bool) {
+    // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
+    let has_small_pages = seed % 3 == 2;
+    if has_small_pages {
+        world.grid.limits = PageLimits {
+            rows_by_index: dice.random_range(0..8),
+            rows_scanned: dice.random_range(1..40),
+            ..PageLimits::default()
+        };
+    }
+    world.grid.limits.rows_gathered = [0, 1, 4, 256][seed as usize / 3 % 4];
+    let has_small_answers = seed >= FIRST_SEED_OF_SMALL_ANSWERS;
+    if has_small_answers {
+        world.grid.limits.wide_bytes = 0;
+        world.grid.limits.answer_bytes = *[0, 3, 30, 200].choose(dice).expect("some");
+    }
+    (has_small_pages, has_small_answers)
+}
+
 fn run_view(
     seed: u64,
     dice: &mut StdRng,
@@ -544,16 +567,7 @@ fn run_view(
     let definition = with_ranges(definition, losses.ranged);
     let mut world = world(&definition, on_error, policy, losses.signed);
     world.grid.freezes = seed % 5 < 2;
-    // With small pages, a scan spans versions. A reader may pass over those, but no more of the others than usual.
-    let has_small_pages = seed % 3 == 2;
-    if has_small_pages {
-        world.grid.limits = PageLimits {
-            rows_by_index: dice.random_range(0..8),
-            rows_scanned: dice.random_range(1..40),
-            ..PageLimits::default()
-        };
-    }
-    world.grid.limits.rows_gathered = [0, 1, 4, 256][seed as usize / 3 % 4];
+    let (has_small_pages, has_small_answers) = choose_limits(seed, dice, &mut world);
     let least = if dice.random() { 0 } else { -8 };
     let mut readers: Vec<Reader> = Vec::new();
     // The groups of a version that is to be read only once the next has been sealed.
@@ -582,7 +596,7 @@ fn run_view(
                     let expected = model::answer(&world.selection(&reader.sql), &groups);
                     let expected = sorted(expected.expect(&reader.sql));
                     assert_eq!(rows, expected, "{}", context(&reader.sql));
-                } else if has_advanced && !(has_small_pages && has_scanned) {
+                } else if has_advanced && !(has_small_answers || (has_small_pages && has_scanned)) {
                     let is_second = before.iter().any(|sql| has_one_lane || *sql == reader.sql);
                     assert!(!is_second, "two in a row, {}", context(&reader.sql));
                     passed_over.push(reader.sql.clone());
@@ -713,6 +727,21 @@ fn tops_by_counts_and_sums_of_shared_factors_equal_the_model() {
             views.find(|it| adds_up(it) && it.contains("GROUP") && it.contains("JOIN c"));
         let definition = definition.expect("there are many");
         run_view(seed, dice, (definition, top), on_error, policy, losses);
+    });
+}
+
+#[test]
+fn groups_that_find_no_room_in_an_answer_come_in_later_ones() {
+    const ALL: &[&str] = &["a", "b", "c"];
+    const LOSSES: [(&[&str], &[&str]); 4] = [(&[], &[]), (ALL, &[]), (&[], ALL), (&["b"], &["c"])];
+    run_seeds(240, |seed| {
+        let seed = seed | FIRST_SEED_OF_SMALL_ANSWERS;
+        let (signed, ranged) = LOSSES[seed as usize % LOSSES.len()];
+        let on_error = [OnError::Skip, OnError::Fail][usize::from(seed % 7 > 1)];
+        let policy = [HeavyPolicy::default(), eager_policy(seed)][seed as usize / 12 % 2];
+        let (dice, losses) = (&mut StdRng::seed_from_u64(seed), Losses { signed, ranged });
+        let definition = distinct_view(dice, on_error);
+        run_view(seed, dice, (definition, query), on_error, policy, losses);
     });
 }
 

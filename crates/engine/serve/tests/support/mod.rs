@@ -11,7 +11,7 @@ use skewproof_join::{Cell, HeavyPolicy, Inputs, Program, join_graph};
 use skewproof_query::plan::Query;
 use skewproof_query::{Catalog, OnError, Selection, View};
 use skewproof_serve::{
-    Cells, PageLimits, Request, Responder, Response, Responses, Standing, Unavailable,
+    Cells, PageLimits, Request, Responder, Response, Responses, Standing, Unavailable, WatchMemory,
 };
 use skewproof_sql::{Statement, parse};
 
@@ -99,6 +99,7 @@ pub struct Grid {
     pub time_for_a_byte: Duration,
     pub on_error: OnError,
     pub limits: PageLimits,
+    pub watch_memory: WatchMemory,
     pub max_listed_values: usize,
     /// Which of a cell's responders is asked. Each lane of subscriptions has its own.
     pub lane: usize,
@@ -122,6 +123,7 @@ impl Grid {
             time_for_a_byte: Duration::ZERO,
             on_error: OnError::Fail,
             limits: PageLimits::default(),
+            watch_memory: WatchMemory::default(),
             max_listed_values: usize::MAX,
             lane: 0,
             policy: HeavyPolicy::default(),
@@ -274,7 +276,7 @@ impl Grid {
         version: u64,
         request: Request,
     ) -> Response {
-        let mut new = Responder::with_limits(self.limits);
+        let mut new = Responder::with_limits(self.limits).within(&self.watch_memory);
         let responder = match request.is_standing() {
             true => network.responders.entry(to).or_insert(new),
             false => &mut new,

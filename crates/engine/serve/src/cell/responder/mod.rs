@@ -6,6 +6,7 @@
 //!
 //! This file has the handling of commands, and `stages` and `opening` have the work that follows them.
 
+mod ending;
 mod opening;
 mod stages;
 
@@ -18,11 +19,13 @@ use skewproof_query::{Expr, OnError, Scope};
 
 use self::stages::{Stage, Task};
 use crate::cell::aggregator::Aggregator;
+use crate::cell::answer_room::AnswerRoom;
 use crate::cell::directory::Directory;
 use crate::cell::followed::Followed;
 use crate::cell::local::Local;
 use crate::cell::share::Room;
 use crate::cell::watch::Watch;
+use crate::cell::watch_memory::{Holding, WatchMemory};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::{Answer, Following, Refusal, Request, Response, WatchCommand, WatchId};
 use crate::ranking::ChangeFilter;
@@ -37,7 +40,7 @@ const QUEUED: usize = 2;
 /// That of the watches that wait for a later request to open them by an index.
 const PUT_OFF: usize = 3;
 
-/// How many rows one request may read for its watches. Only tests need other than the default, with
+/// How much one request may read and report for its watches. Only tests need other than the default, with
 /// which each limit amounts to at most a few milliseconds.
 #[derive(Clone, Copy, Debug)]
 pub struct PageLimits {
@@ -47,6 +50,10 @@ pub struct PageLimits {
     pub rows_scanned: usize,
     /// To gather one changed group. A subscription keeps its share of a group that has more entries.
     pub rows_gathered: usize,
+    /// An item of a report is wide if its texts have so many bytes.
+    pub wide_bytes: usize,
+    /// An answer is full once its wide items have more than this.
+    pub answer_bytes: usize,
 }
 
 impl Default for PageLimits {
@@ -55,6 +62,8 @@ impl Default for PageLimits {
             rows_by_index: 16 << 10,
             rows_scanned: 256 << 10,
             rows_gathered: 16,
+            wide_bytes: 256,
+            answer_bytes: 16 << 20,
         }
     }
 }
@@ -77,6 +86,9 @@ pub struct Responder {
     followed: Followed,
     /// The open watches that have ever mirrored a group.
     mirroring: BTreeSet<WatchId>,
+    /// Those that have put off groups.
+    behind: BTreeSet<WatchId>,
+    holding: Holding,
     room: Room,
     version: u64,
     filter: ChangeFilter,
@@ -91,6 +103,7 @@ pub struct Answering {
     /// The responder's digest once this has been answered.
     digest: Option<u64>,
     rows_read: u32,
+    room: AnswerRoom,
     progress: Progress,
 }
 
@@ -110,6 +123,15 @@ impl Responder {
         }
     }
 
+    /// The same responder, with its watches counted in `memory`.
+    #[must_use]
+    pub fn within(self, memory: &WatchMemory) -> Self {
+        Self {
+            holding: memory.holding(),
+            ..self
+        }
+    }
+
     /// The version of the last request. The next can be answered only while the cell retains it.
     pub fn version(&self) -> u64 {
         self.version
@@ -124,7 +146,10 @@ impl Responder {
             Some(before) if Some(before) != self.digest => Progress::Refused(Refusal::OutOfSync),
             before => {
                 if before.is_none() {
-                    *self = Self::with_limits(self.limits);
+                    *self = Self {
+                        holding: std::mem::take(&mut self.holding),
+                        ..Self::with_limits(self.limits)
+                    };
                 }
                 self.digest = None;
                 Progress::New(request)
@@ -134,6 +159,7 @@ impl Responder {
             version,
             digest: chain.map(|chain| chain.after),
             rows_read: 0,
+            room: AnswerRoom::new(self.limits, chain.is_some()),
             progress,
         }
     }
@@ -178,6 +204,7 @@ impl Responder {
             version,
             spans: spans.as_deref(),
             value_spans: &value_spans,
+            answer: &answering.room,
         });
         match &mut answering.progress {
             Progress::Refused(refusal) => Err(refusal.clone()),
@@ -215,6 +242,12 @@ impl Responder {
         }
         let mut task = Task::new(request.page, request.chain.is_some(), answer);
         task.has_closed = self.apply_commands(local, request.commands, &mut task)?;
+        for &id in &self.behind {
+            if let Some(watch) = find_watch(&mut self.watches, id) {
+                watch.is_dirty = true;
+                task.dirty.push(id);
+            }
+        }
         for following in &request.following {
             self.follow(local, following, &mut task.wanted)?;
             self.mirror(local, following, &mut task.remirrored)?;
@@ -280,9 +313,15 @@ impl Responder {
                 }
             }
         }
-        self.followed.close(&closed);
-        self.mirroring.retain(|id| !closed.contains(id));
+        self.forget(&closed);
         Ok(!closed.is_empty())
+    }
+
+    /// Drops all that it has noted of some watches that are gone.
+    fn forget(&mut self, closed: &BTreeSet<WatchId>) {
+        self.followed.close(closed);
+        self.mirroring.retain(|id| !closed.contains(id));
+        self.behind.retain(|id| !closed.contains(id));
     }
 
     /// Adds to `wanted` those of the newly followed groups that this cell may have a part of.

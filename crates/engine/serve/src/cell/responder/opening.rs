@@ -87,8 +87,8 @@ impl Responder {
         let share = (local.reading.ids() as usize / INDEX_SHARE).min(self.limits.rows_scanned);
         let hot = self.limits.rows_by_index.max(share);
         let most = (hot + frozen as usize).saturating_sub(task.rows_by_index);
-        let found =
-            (task.page.below.is_none() && !is_crowd).then(|| local.look_up(watch.keys(), most));
+        let is_partway = task.page.below.is_some() && !local.has_distinct();
+        let found = (!is_partway && !is_crowd).then(|| local.look_up(watch.keys(), most));
         let Some((ids, visited)) = found.flatten() else {
             if task.is_standing {
                 watch.note_scanning(true, &mut task.dirty);
@@ -119,10 +119,14 @@ impl Responder {
                 return Stage::NextReport;
             }
             self.admit_to_scan(local);
-            self.scan_below = task.page.below.unwrap_or(u32::MAX);
+            let below = task.page.below.filter(|_| !local.has_distinct());
+            self.scan_below = below.unwrap_or(u32::MAX);
         }
         let most_work = self.most_work(task);
-        let is_spent = work >= most_work || (work > 0 && reported >= task.page.items as usize);
+        let is_full = reported >= task.page.items as usize || local.answer.is_full();
+        let is_spent = work >= most_work
+            || (work > 0 && is_full)
+            || (self.behind.iter()).any(|id| self.watches[SCANNING].has(*id));
         // With COUNT(DISTINCT), each page would gather the same large groups again.
         if self.scan_below > 0 && is_spent && !local.has_distinct() {
             task.answer.rest = Some(self.scan_below);
@@ -157,6 +161,9 @@ impl Responder {
         work += *rows + pass.seen * ROWS_PER_ENTRY_SEEN;
         work += pass.prefiltered.saturating_sub(*rows) * ROWS_PER_PROBE;
         reported += pass.reported;
+        if let Some(id) = pass.unseen {
+            self.scan_below = local.cursor_after(id + 1);
+        }
         if self.scan_below == 0 {
             for mut watch in std::mem::take(&mut self.watches[SCANNING]).into_watches() {
                 watch.note_scanning(false, &mut task.dirty);

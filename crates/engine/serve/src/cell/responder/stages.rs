@@ -14,6 +14,7 @@ use std::collections::BTreeMap;
 use skewproof_join::Reading;
 
 use super::{OPEN, Responder, find_watch};
+use crate::cell::answer_room::place;
 use crate::cell::directory::Directory;
 use crate::cell::dispatch::{Pass, RemindAll};
 use crate::cell::gathering::Gathering;
@@ -136,6 +137,10 @@ impl Responder {
             Stage::ShowSlices(mut alone, mut offers) => {
                 let pass = &mut Pass::new(local, &mut alone, &mut self.followed, &mut task.dirty);
                 self.filter.offer(&mut offers, most, None, reading, pass);
+                // An index gives no place to go on from, so the next page starts a scan.
+                if pass.unseen.is_some() {
+                    (offers, task.answer.rest) = (Offers::default(), Some(u32::MAX));
+                }
                 Stage::ShowSlices(alone, offers)
             }
             Stage::Scan { work, reported } => self.scan(local, task, work, reported, rows),
@@ -145,10 +150,7 @@ impl Responder {
                 gathering.replace_changed(local, earlier(task.since)?);
                 Stage::GatherTouched(id, gathering)
             }
-            Stage::GatherTouched(id, mut gathering) => match gathering.step(local) {
-                Some(_) => Stage::GatherTouched(id, gathering),
-                None => Stage::JudgeTouched(id, gathering.into_shares()),
-            },
+            Stage::GatherTouched(id, gathering) => self.gather_touched(local, id, gathering),
             Stage::JudgeTouched(id, groups) => self.judge_touched(local, task, id, groups),
             Stage::NextParts => match task.wanted.pop_first() {
                 Some((id, keys)) => {
@@ -163,7 +165,10 @@ impl Responder {
                         },
                     )
                 }
-                None => return Ok(Some(std::mem::take(&mut task.answer))),
+                None => {
+                    self.keep_within_memory(local, &mut task.answer);
+                    return Ok(Some(std::mem::take(&mut task.answer)));
+                }
             },
             Stage::GatherParts(id, mut gathering) => match gathering.step(local) {
                 Some(_) => Stage::GatherParts(id, gathering),
@@ -241,7 +246,7 @@ impl Responder {
             let Some(watch) = find_watch(&mut self.watches, id) else {
                 continue;
             };
-            let touched = watch.take_touched();
+            let touched = watch.take_touched(local, task.page.below);
             if !touched.is_empty() {
                 return Stage::GatherTouched(
                     id,
@@ -250,8 +255,32 @@ impl Responder {
             }
             let report = watch.report(local, &mut self.followed);
             task.answer.reports.extend(report.map(|it| (id, it)));
+            if !watch.is_behind() {
+                self.behind.remove(&id);
+            } else if task.is_standing {
+                self.behind.insert(id);
+                task.answer.rest.get_or_insert(u32::MAX);
+            } else {
+                task.answer.rest = watch.next_place(local);
+            }
         }
         Stage::NextParts
+    }
+
+    fn gather_touched(&mut self, local: Local<'_>, id: WatchId, mut gathering: Gathering) -> Stage {
+        if gathering.step(local).is_none() {
+            let mut groups = gathering.into_shares();
+            if !local.answer.is_standing {
+                groups.sort_by_cached_key(|(key, _)| place(local.view, key));
+            }
+            return Stage::JudgeTouched(id, groups);
+        }
+        if let Some((keys, left)) = gathering.shed(local)
+            && let Some(watch) = find_watch(&mut self.watches, id)
+        {
+            watch.put_off_ungathered(keys, left);
+        }
+        Stage::GatherTouched(id, gathering)
     }
 
     fn judge_touched(
@@ -263,7 +292,7 @@ impl Responder {
     ) -> Stage {
         let some = groups.split_off(groups.len().saturating_sub(self.rows_per_step.max(1)));
         if let Some(watch) = find_watch(&mut self.watches, id) {
-            for (key, share) in some {
+            for (key, share) in some.into_iter().rev() {
                 watch.judge_gathered(local, key, share, &mut self.room, &mut self.followed);
             }
         }

@@ -5,6 +5,7 @@ use skewproof_query::Value;
 
 use super::Watch;
 use crate::Key;
+use crate::cell::answer_room::text_bytes;
 use crate::cell::followed::Followed;
 use crate::cell::local::{GroupHandle, Local};
 use crate::protocol::search::{Found, Outcome, Parts};
@@ -44,7 +45,10 @@ impl Watch {
             ceilings.lower(part, &mut self.report.ceilings);
         }
         let covered = ceilings.raise(part, span, &mut self.report.ceilings);
-        self.is_dirty |= self.reported() > reported;
+        if self.reported() > reported {
+            self.is_dirty = true;
+            self.weigh(local, text_bytes(key));
+        }
         let scorer = self.scorer(local);
         Some(scorer.map_or(Reminders::ALL, |it| it.reminders(scores, covered)))
     }
@@ -131,6 +135,7 @@ impl Watch {
                 if !group.is_empty() {
                     let rank = self.search.rank_part(local.view, key, group);
                     let margin = followed.margin(self.id, handle.hash);
+                    self.weigh(&local, text_bytes(key));
                     self.judge_part(key.into(), handle.id, rank, span, is_followed, margin);
                 }
                 is_followed
@@ -149,7 +154,7 @@ impl Watch {
         let is_gone = || group.partial.count == 0 || self.search.skips(local.view, key, group);
         match outcome {
             Ok(None) if !self.follows_rows() && is_gone() => {
-                self.send_whole(key, outcome);
+                self.send_whole(&local, key, outcome);
             }
             Ok(None) if !followed.remove_whole(self.id, key, &local.view.seed) => {}
             Ok(Some(mut row))
@@ -157,6 +162,9 @@ impl Watch {
                     && !followed.has_whole(self.id, key, &local.view.seed) =>
             {
                 let rank = std::mem::take(&mut row.rank);
+                if is_within(&rank, self.threshold.as_ref()) {
+                    self.weigh(&local, text_bytes(key) + text_bytes(&row.values));
+                }
                 self.put_forward(Candidate {
                     key: key.into(),
                     rank,
@@ -167,12 +175,14 @@ impl Watch {
                 if self.search.is_volatile && matches!(outcome, Ok(Some(_))) {
                     followed.add_whole(self.id, key, &local.view.seed);
                 }
-                self.send_whole(key, outcome);
+                self.send_whole(&local, key, outcome);
             }
         }
     }
 
-    fn send_whole(&mut self, key: &[Value], outcome: Outcome) {
+    fn send_whole(&mut self, local: &Local<'_>, key: &[Value], outcome: Outcome) {
+        let rows = outcome.iter().flatten().map(|row| text_bytes(&row.values));
+        self.weigh(local, text_bytes(key) + rows.sum::<usize>());
         match &outcome {
             Ok(None) if self.search.packs_rows => self.report.packed.push(key, None),
             Ok(Some(row))
@@ -181,11 +191,7 @@ impl Watch {
             {
                 self.report.packed.push(key, Some((copies, &row.values)));
             }
-            _ => {
-                let values = outcome.iter().flatten().flat_map(|row| &row.values);
-                self.weigh(key.iter().chain(values));
-                self.report.rows.push((key.into(), outcome));
-            }
+            _ => self.report.rows.push((key.into(), outcome)),
         }
     }
 

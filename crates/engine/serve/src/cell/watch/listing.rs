@@ -37,7 +37,7 @@ impl Watch {
     ) {
         self.is_dirty = true;
         let search = &self.search;
-        if shows_keys
+        if (shows_keys && !local.answer.is_full())
             && (search.filter.is_empty() && search.outputs.is_none() && search.order.is_none())
             && let Some(Ok(count @ 1..)) = entry.count_unless_failed().map(i64::try_from)
         {
@@ -47,10 +47,15 @@ impl Watch {
                 1
             };
             let values = (0..key.len()).map(|at| entry.lend_key(at));
-            return self.report.packed.push_key(values, copies);
+            let before = self.report.packed.bytes();
+            self.report.packed.push_key(values, copies);
+            return self.weigh(&local, self.report.packed.bytes() - before);
         }
         for (at, value) in key.iter_mut().enumerate() {
             *value = entry.key_value(at);
+        }
+        if self.has_no_room_for(&local, key) {
+            return self.put_off(key);
         }
         self.judge_whole(local, key, &Group::new(&[], entry.partial()), followed);
     }

@@ -2,7 +2,7 @@
 //!
 //! # Invariant
 //!
-//! After each report, unless the watch is still waiting for a scan, the gateway has:
+//! After each report, unless the watch is still waiting for a scan or has put off groups, the gateway has:
 //!
 //! - been told of every whole group that is within this watch's threshold;
 //! - been told of every part that is within the threshold or, for a tally, has a ceiling for every
@@ -20,15 +20,17 @@ mod formulas;
 mod judge;
 pub(crate) mod listing;
 mod prefilter;
+mod putting_off;
 
 use std::sync::Arc;
 
-use skewproof_aggregate::{Group, State};
+use skewproof_aggregate::Group;
 use skewproof_join::{Bounds, Entry, HeavyKey};
 use skewproof_query::{OnError, Value};
 
 use self::formulas::Bases;
 use self::judge::Candidate;
+use crate::cell::answer_room::{part_text_bytes, place, text_bytes};
 use crate::cell::followed::Followed;
 use crate::cell::gathering::Gathering;
 use crate::cell::local::{GroupHandle, Local};
@@ -36,14 +38,14 @@ use crate::cell::share::{NO_ID, Room, Share};
 use crate::protocol::key_hash::hash_key;
 use crate::protocol::key_set::KeySet;
 use crate::protocol::search::{Found, Parts, Search};
-use crate::protocol::{WatchId, WatchReport, values_bytes};
+use crate::protocol::{WatchId, WatchReport};
 use crate::ranking::rank::{self, Rank, is_within};
 use crate::ranking::tally::Ceilings;
 use crate::ranking::{Ranking, Reminders, Scorer, Scores, Want};
 use crate::{Key, Map, Set};
 
-/// So many bytes of a report count as one more item.
-const ITEM_BYTES: usize = 2048;
+/// A tally of no greater depth follows what the view's crowds make it follow, which its reader cannot help.
+const SHALLOW_DEPTH: usize = 512;
 
 #[derive(Default)]
 pub(crate) struct Watch {
@@ -72,6 +74,12 @@ pub(crate) struct Watch {
     /// Its shares of large groups, as they were at the last request's version.
     kept: Map<Key, Share>,
     pub kept_bytes: usize,
+    /// The groups that it has yet to report on, for want of room.
+    put_off: Set<Key>,
+    /// How many of those may be gathered at once, if more have proved too many.
+    most_gathered: Option<usize>,
+    /// Whether it has ever reported a wide item.
+    is_wide: bool,
 
     // The report being made.
     /// Whether there may be anything in it.
@@ -135,6 +143,11 @@ impl Watch {
         self.depth.min(local.reading.id_count() as usize) * usize::from(self.search.is_limited)
     }
 
+    /// Whether it may be ended for the memory of the groups that it follows.
+    pub fn may_be_ended(&self) -> bool {
+        !(self.ceilings.is_some() && self.search.is_limited && self.depth <= SHALLOW_DEPTH)
+    }
+
     pub fn is_cheap(&self) -> bool {
         self.search.is_cheap
     }
@@ -144,15 +157,21 @@ impl Watch {
     pub fn note_scanning(&mut self, is_scanning: bool, dirty: &mut Vec<WatchId>) {
         self.is_complete |= !is_scanning;
         let is_refined = !is_scanning && std::mem::take(&mut self.is_refining);
-        let is_news = self.is_scanning == self.is_complete;
-        if is_news {
-            self.is_scanning = !self.is_complete;
-            self.report.is_scanning = self.report.is_scanning.xor(Some(self.is_scanning));
-        }
+        let is_news = self.tell_of_scanning();
         self.report.is_refined |= is_refined;
         if (is_news || is_refined) && !std::mem::replace(&mut self.is_dirty, true) {
             dirty.push(self.id);
         }
+    }
+
+    /// Has the report say whether the invariant holds, if that is news. Returns whether it is.
+    fn tell_of_scanning(&mut self) -> bool {
+        let is_scanning = !self.is_complete || self.is_behind();
+        let is_news = std::mem::replace(&mut self.is_scanning, is_scanning) != is_scanning;
+        if is_news {
+            self.report.is_scanning = self.report.is_scanning.xor(Some(is_scanning));
+        }
+        is_news
     }
 
     pub fn tighten(&mut self, threshold: Rank) {
@@ -217,13 +236,7 @@ impl Watch {
     /// How many items the report has so far, other than those that the depth bounds. A wide one counts
     /// as several, so that a page of them ends sooner.
     pub fn reported(&self) -> usize {
-        self.report.len() + self.extra_items + self.report.packed.bytes() / ITEM_BYTES
-    }
-
-    /// Notes that an item with these values is being added to the report.
-    fn weigh<'v>(&mut self, values: impl Iterator<Item = &'v Value>) {
-        let bytes = values.map(|it| values_bytes(std::slice::from_ref(it)));
-        self.extra_items += bytes.sum::<usize>() / ITEM_BYTES;
+        self.report.len() + self.extra_items
     }
 
     /// Looks at an entry that may have changed, and that may or may not match the fixed keys.
@@ -322,12 +335,10 @@ impl Watch {
         {
             self.is_dirty = true;
             let group = Group::new(&[], entry.partial());
-            if self.judge(*local, key, handle, &group, followed) {
-                let extremes = group.partial.states.iter().filter_map(|state| match state {
-                    State::Min(value) | State::Max(value) | State::Latest(value) => Some(value),
-                    _ => None,
-                });
-                self.weigh(key.iter().chain(extremes));
+            if self.has_no_room_for(local, key) {
+                self.put_off(key);
+            } else if self.judge(*local, key, handle, &group, followed) {
+                self.weigh(local, text_bytes(key) + part_text_bytes(&group));
                 self.report.parts.push(key, group);
             }
         }
@@ -444,8 +455,17 @@ impl Watch {
         }
     }
 
-    /// The groups that must be gathered and [judged](Self::judge_gathered) before it reports.
-    pub fn take_touched(&mut self) -> Set<Key> {
+    /// Some groups that must be gathered and [judged](Self::judge_gathered). It reports once there are none.
+    /// A one-off read wants only those with a [place] `below` that of its last page.
+    pub fn take_touched(&mut self, local: Local<'_>, below: Option<u32>) -> Set<Key> {
+        if let Some(below) = below {
+            self.touched.retain(|key| place(local.view, key) < below);
+        }
+        if self.touched.is_empty() {
+            self.take_up(local);
+        } else if self.is_behind() {
+            (self.touched.iter()).for_each(|key| _ = self.put_off.remove(key));
+        }
         std::mem::take(&mut self.touched)
     }
 
@@ -481,6 +501,9 @@ impl Watch {
         room: &mut Room,
         followed: &mut Followed,
     ) {
+        if self.has_no_room_for(&local, &key) {
+            return self.put_off_gathered(key, share, room);
+        }
         let handle = GroupHandle {
             id: share.id,
             hash: hash_key(&key, &local.view.seed),
@@ -493,11 +516,15 @@ impl Watch {
         let is_wanted = self.judge(local, &key, &handle, &share.group, followed);
         if room.admit(&share) {
             match is_wanted {
-                true => share.send(&key, &mut self.report.parts),
+                true => {
+                    let bytes = share.send(&key, &mut self.report.parts);
+                    self.weigh(&local, text_bytes(&key) + bytes);
+                }
                 false => share.forget_sending(),
             }
             self.keep(key, share);
         } else if is_wanted {
+            self.weigh(&local, text_bytes(&key) + part_text_bytes(&share.group));
             self.report.parts.push(&key, share.group);
         }
     }
@@ -506,6 +533,9 @@ impl Watch {
     pub fn report(&mut self, local: Local<'_>, followed: &mut Followed) -> Option<WatchReport> {
         debug_assert!(self.touched.is_empty(), "some groups have not been judged");
         (self.is_dirty, self.extra_items) = (false, 0);
+        if local.answer.is_standing {
+            self.tell_of_scanning();
+        }
         self.keep_best_candidates();
         for Candidate { key, rank, row } in self.candidates.drain(..) {
             if let Some(row) = row {
