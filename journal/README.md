@@ -298,7 +298,6 @@ These twelve explain most of the design. Read them in this order.
 [Known issues](../docs/known-issues.md) says what is left of each.
 
 - [An `UPDATE` just after `SET` or `RESET` can be undone](bug-update-just-after-set.md)
-- [Workers keep a fifth more memory after one has been killed](bug-memory-after-a-kill.md)
 - [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
 - [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
@@ -472,6 +471,7 @@ These twelve explain most of the design. Read them in this order.
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [A worker's memory crept up to the sum of its peaks](bug-memory-after-a-kill.md)
 - [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
 - [A version of gigabytes stopped the cluster for good](bug-giant-versions.md)

@@ -402,6 +402,9 @@ async fn play(args: &Args) -> Result<()> {
             1
         };
         crate::allocator::huge_pages::take_once_large(threads.min(workers.into()))?;
+        if args.role == Role::Worker {
+            crate::allocator::give_back_after_peaks()?;
+        }
     }
     match args.role {
         Role::Worker => {

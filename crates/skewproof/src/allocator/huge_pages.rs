@@ -12,6 +12,7 @@
 
 use std::ffi::c_void;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use super::mi_option_set_default;
@@ -23,6 +24,8 @@ const MIN_ARENA_BYTES: usize = 128 << 20;
 const LOOK_INTERVAL: Duration = Duration::from_secs(1);
 /// Huge pages waste about a sixth of this.
 const LARGE_BYTES_A_THREAD: usize = 128 << 20;
+
+static ARE_TAKEN: AtomicBool = AtomicBool::new(false);
 
 // SAFETY: this is mimalloc's declaration, and it may be called at any time.
 unsafe extern "C" {
@@ -48,16 +51,23 @@ pub fn take_once_large(threads: usize) -> std::io::Result<()> {
         loop {
             std::thread::sleep(LOOK_INTERVAL);
             if resident_bytes().is_some_and(|bytes| bytes >= threads * LARGE_BYTES_A_THREAD) {
+                ARE_TAKEN.store(true, Relaxed);
                 let all = arenas();
                 (all.iter().filter(|it| !advised.contains(*it))).for_each(advise);
                 advised = all;
             }
         }
     };
-    if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
-        (std::thread::Builder::new().name("huge-pages".into())).spawn(keep_looking)?;
+    match std::env::var_os("MIMALLOC_ALLOW_THP") {
+        None => drop((std::thread::Builder::new().name("huge-pages".into())).spawn(keep_looking)?),
+        Some(_) => ARE_TAKEN.store(true, Relaxed),
     }
     Ok(())
+}
+
+/// Whether the process may have huge pages.
+pub fn are_taken() -> bool {
+    ARE_TAKEN.load(Relaxed)
 }
 
 fn resident_bytes() -> Option<usize> {

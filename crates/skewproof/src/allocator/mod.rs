@@ -2,6 +2,7 @@
 
 #[cfg(all(target_os = "linux", target_env = "gnu"))]
 pub mod huge_pages;
+mod spare_blocks;
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::ffi::{c_int, c_long};
@@ -10,17 +11,25 @@ use std::time::Duration;
 use mimalloc::MiMalloc;
 use skewproof_node::{Client, note_allocation};
 
+use self::spare_blocks::SpareBlocks;
+
 #[global_allocator]
 static ALLOCATOR: Counting = Counting;
+static SPARE: SpareBlocks = SpareBlocks::new();
 
 /// mimalloc, with a count of the bytes that each thread takes and gives back.
 struct Counting;
 
 #[allow(unsafe_code)]
-// SAFETY: each method passes its arguments on unchanged, and counting neither allocates nor panics.
+// SAFETY: each block is mimalloc's, and fits its layout. Counting and keeping blocks neither allocate nor panic.
 unsafe impl GlobalAlloc for Counting {
     unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
+        if SPARE.keeps(layout)
+            && let Some(block) = SPARE.take(layout)
+        {
+            return block;
+        }
         match layout.align() <= align_of::<usize>() {
             // Every block is aligned to a word, and this way to one is shorter.
             true => mi_malloc(layout.size()),
@@ -30,15 +39,34 @@ unsafe impl GlobalAlloc for Counting {
 
     unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
         note_allocation(layout.size() as i64);
+        if SPARE.keeps(layout)
+            && let Some(block) = SPARE.take(layout)
+        {
+            unsafe { block.write_bytes(0, layout.size()) };
+            return block;
+        }
         unsafe { MiMalloc.alloc_zeroed(layout) }
     }
 
     unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
         note_allocation(-(layout.size() as i64));
-        unsafe { MiMalloc.dealloc(block, layout) }
+        match SPARE.keeps(layout) {
+            true => unsafe { SPARE.put(block, layout) },
+            false => unsafe { MiMalloc.dealloc(block, layout) },
+        }
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        let new = unsafe { Layout::from_size_align_unchecked(size, layout.align()) };
+        // mimalloc would move it past the stacks.
+        if (SPARE.keeps(layout) || SPARE.keeps(new)) && size > unsafe { mi_usable_size(block) } {
+            let moved = unsafe { self.alloc(new) };
+            if !moved.is_null() {
+                unsafe { moved.copy_from_nonoverlapping(block, layout.size()) };
+                unsafe { self.dealloc(block, layout) };
+            }
+            return moved;
+        }
         note_allocation(size as i64 - layout.size() as i64);
         unsafe { MiMalloc.realloc(block, layout, size) }
     }
@@ -62,6 +90,8 @@ unsafe extern "C" {
     safe fn mi_option_set_default(option: c_int, value: c_long);
     safe fn mi_malloc(size: usize) -> *mut u8;
     safe fn mi_collect(force: bool);
+    fn mi_usable_size(block: *const u8) -> usize;
+    fn mi_free(block: *mut u8);
     #[cfg(test)]
     safe fn mi_option_get(option: c_int) -> c_long;
 }
@@ -70,6 +100,12 @@ unsafe extern "C" {
 /// after a second, and each page must be faulted in and cleared again.
 pub fn keep_freed_memory() {
     mi_option_set_default(PURGE_DELAY, KEPT_MILLISECONDS);
+}
+
+/// For a role whose memory is limited, so that a peak is not paid for ever after.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+pub fn give_back_after_peaks() -> std::io::Result<()> {
+    SPARE.start(huge_pages::are_taken)
 }
 
 /// Gives freed memory back whenever a gateway's load is over a mark. Large updates, backlogs and syntax trees
