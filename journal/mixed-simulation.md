@@ -20,4 +20,8 @@ Seeds 0 to 199 then passed, in 140 s on ten threads of a busy host. Of the 136 p
 ## What is missing
 
 It has no SQL writes or transactions, no changes to columns in use, no replacements that change rows, no topics and no restores. The oracle would need a model of each.
-It has not been tried on the bugs that testers found, and no test runs it yet.
+It has not been tried on the bugs that testers found.
+
+## Later
+
+On 4063d60d, seeds 0 to 159 pass with only the three changes above. Each of those follows the manual: a table has one copy, a transaction that waits for a skipped version gets `40001`, and a sink of an unreadable view announces a gap. The suite runs seeds 0 to 15, and 167.

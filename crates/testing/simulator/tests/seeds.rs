@@ -388,6 +388,11 @@ fn views_of_tables_are_exact_under_faults() {
 }
 
 #[test]
+fn features_keep_their_promises_when_they_meet() {
+    run(Scenario::Mixed, 0..16);
+}
+
+#[test]
 fn a_sink_takes_a_version_that_only_its_views_former_provider_took() {
     run(Scenario::Mixed, 167..168);
 }
