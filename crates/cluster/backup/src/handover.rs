@@ -6,15 +6,13 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
-use arrow::array::RecordBatch;
-use arrow::datatypes::Schema;
 use bytes::Bytes;
 use skewproof_checkpoint::Store;
 use skewproof_control::{ControlState, EmptyPartition, Position};
 use skewproof_follower::{
     Archive, InputReader, PartitionState, home_of, placed_as, retain_residents,
 };
-use skewproof_input::{Progress, Records, pack};
+use skewproof_input::{Progress, Records, SEQUENCE_LIMIT, pack};
 use skewproof_log::{Log, Partition};
 
 /// So many fit in the smallest entry that a log may allow, whatever their producers' names.
@@ -27,28 +25,20 @@ pub async fn widen(
     log: &Arc<dyn Log>,
     store: &Store,
 ) -> Result<()> {
-    let mut skips = vec![Vec::new(); partitions as usize];
+    let mut moved = vec![Vec::new(); partitions as usize];
     for old in 0..state.input_partitions().unwrap_or(0) {
         for used in producers_in(state, old, log, store).await? {
             let stream = state.catalog.streams().find(|it| it.id == used.stream);
             let stream = stream.filter(|it| !placed_as(it, &used.producer).is_unnumbered());
             let home = stream.map_or(old, |it| home_of(state, it, &used.producer, partitions));
-            let ranges = std::iter::once(0..used.next_sequence).chain(used.beyond);
-            skips[home as usize].extend(ranges.filter(|_| home != old).map(|numbers| Records {
-                stream: used.stream,
-                producer: used.producer.clone(),
-                sequence: numbers.end,
-                skipped: numbers.end - numbers.start,
-                batch: RecordBatch::new_empty(Arc::new(Schema::empty())),
-            }));
+            if home != old {
+                moved[home as usize].push(used);
+            }
         }
     }
     let mut ends = Vec::new();
-    for (index, skips) in (0..).zip(skips) {
-        let entries = skips
-            .chunks(REQUESTS_IN_AN_ENTRY)
-            .map(pack)
-            .collect::<Result<_, _>>()?;
+    for (index, producers) in (0..).zip(moved) {
+        let entries = entries_that_skip(producers)?;
         ends.push(append_once(&**log, index, state.newest_position(index), entries).await?);
     }
     let empty = EmptyPartition {
@@ -61,6 +51,23 @@ pub async fn widen(
     };
     state.widen(ends, empty);
     Ok(())
+}
+
+/// The entries that give a partition's duplicate filter the numbers of these producers.
+fn entries_that_skip(producers: Vec<Progress>) -> Result<Vec<Bytes>> {
+    let mut skips = Vec::new();
+    for used in producers {
+        let ranges = std::iter::once(0..used.next_sequence).chain(used.beyond);
+        skips.extend(ranges.map(|numbers| Records {
+            sequence: numbers.end,
+            skipped: numbers.end - numbers.start,
+            ..Records::none(used.stream, used.producer.clone())
+        }));
+    }
+    // Taking all of its numbers closes a topic's reading, whose notes are dropped from then on.
+    skips.sort_by_key(|it| it.sequence == SEQUENCE_LIMIT);
+    let entries = skips.chunks(REQUESTS_IN_AN_ENTRY).map(pack);
+    Ok(entries.collect::<Result<_, _>>()?)
 }
 
 /// The producers whose home a partition is, at the backup's version.
@@ -125,4 +132,33 @@ async fn append_once(
     )
     .await?;
     Ok(end)
+}
+
+#[cfg(test)]
+mod tests {
+    use skewproof_input::{Producer, Seen, Span, TopicNote};
+
+    use super::*;
+
+    #[test]
+    fn a_closed_reading_of_a_topic_moves_with_its_notes() {
+        let (id, partition, epoch, generation) = (5, 0, 0, 0);
+        let last = TopicNote::Last(Span { epoch, generation });
+        let used = |producer, next_sequence| Progress {
+            stream: 1,
+            producer,
+            next_sequence,
+            beyond: Vec::new(),
+            duplicates: 0,
+        };
+        let producers = vec![
+            used(Producer::Topic { id, partition }, SEQUENCE_LIMIT),
+            used(Producer::TopicNote(id, partition, last.into()), 70),
+        ];
+        let mut seen = Seen::default();
+        for entry in entries_that_skip(producers.clone()).unwrap() {
+            seen.admit(entry).unwrap();
+        }
+        assert_eq!(seen.producers(), producers);
+    }
 }
