@@ -65,3 +65,13 @@ def test_a_log_that_is_set_back_twice_gives_out_no_id_again(tmp_path: Path) -> N
         lost = create(lifted, "lost")
     with set_back(small(cluster.directory, *NO_CHECKPOINTS), copy, "SELECT 1", "SELECT FROM lost") as lifted:
         assert create(lifted, "new") > lost
+
+
+def test_records_count_although_the_input_has_the_fence_of_a_lost_renaming(tmp_path: Path) -> None:
+    cluster, copy = copied(tmp_path, "CREATE STREAM s (k INT, x INT)"), tmp_path / "copy"
+    with set_back(cluster, copy, "CREATE STREAM first (k INT)", "SELECT 1"):
+        pass
+    work = "ALTER STREAM s RENAME x TO y; INSERT INTO s VALUES (1, 1)"
+    with set_back(small(cluster.directory, *NO_CHECKPOINTS), copy, work, "SELECT FROM s") as lifted:
+        lifted.produce("s", "p", 0, b'{"k": 2}')
+        lifted.await_rows("SELECT k FROM s ORDER BY k", [(1,), (2,)])

@@ -9,6 +9,7 @@
 //! compiled against, and is refused under any other. Its gateway then compiles it again. Names, ids,
 //! owners and quotas are therefore checked against the very catalog that the entry changes.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -61,6 +62,9 @@ pub struct Definition {
     pub rebuilt: Vec<(ViewId, ViewId)>,
     /// Who owns the views that it creates or gives away.
     pub owners: OwnerEdits,
+    /// By a stream's id, the epoch of a [fence](crate::Fences) in the input whose announcement has been lost.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub stray_fences: BTreeMap<u64, u64>,
 }
 
 impl From<Definition> for Command {
@@ -141,6 +145,7 @@ impl ControlState {
             let births = streams.filter_map(|it| Some((it.id, birth(it.id)?.clone())));
             self.births = Arc::new(births.collect());
         }
+        self.fences.note_strays(&definition.stray_fences);
         Arc::make_mut(&mut self.owners).edit(definition.owners);
         match &added {
             Some(views) => self.share_added(views, definition.sharing),

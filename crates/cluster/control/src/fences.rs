@@ -11,7 +11,7 @@
 //!
 //! See journal/fences.md.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -90,7 +90,13 @@ impl Fences {
         self.epoch
     }
 
-    /// Passes over epochs that lost control entries may have used, since the input still has their fences.
+    /// Notes fences that the input has, and lost control entries announced.
+    pub(crate) fn note_strays(&mut self, strays: &BTreeMap<u64, u64>) {
+        self.epoch = strays.values().copied().fold(self.epoch, u64::max);
+        self.raise(&strays.keys().copied().collect());
+    }
+
+    /// Passes over epochs that lost control entries may have used, since running routers may still have their fences.
     pub(crate) fn skip(&mut self, epochs: u64) {
         self.epoch += epochs;
     }

@@ -1,19 +1,20 @@
 //! Finds what the input has of definitions that the control log has lost.
 //!
-//! **Invariant:** once a halt is lifted, no id or slot that the input uses is given to something else.
+//! **Invariant:** once a halt is lifted, no id or slot that the input uses is given to something else, and new records
+//! are behind none of its fences.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Definition, Entry};
-use skewproof_input::{Unfinished, unpack};
+use skewproof_input::{Guard, Producer, Unfinished, unpack};
 use skewproof_log::{Log, LogError, Partition};
 use skewproof_query::Stream;
 
 use crate::{Control, next_entry};
 
 impl Control {
-    /// Logs that those ids and slots are taken. `state` is the halted log's, and `input` has its offsets.
+    /// Logs that those ids, slots and epochs are taken. `state` is the halted log's, and `input` has its offsets.
     pub async fn set_strays_aside(
         &self,
         state: &ControlState,
@@ -35,6 +36,7 @@ async fn setting_aside(
 ) -> Result<Option<Definition>, LogError> {
     let mut next = (*state.catalog).clone();
     let mut streams = BTreeMap::from_iter(next.streams().map(|it| (it.id, Stream::clone(it))));
+    let mut stray_fences = BTreeMap::<u64, u64>::new();
     for index in 0..state.input_partitions().unwrap_or(0) {
         let (partition, mut pieces) = (Partition::input(index), Unfinished::default());
         let held = log.bounds(partition).await?;
@@ -49,6 +51,10 @@ async fn setting_aside(
             let whole = pieces.assemble(entry.bytes).ok().flatten();
             for records in whole.and_then(|it| unpack(&it).ok()).unwrap_or_default() {
                 next.last_id = next.last_id.max(records.stream);
+                if let Producer::Guarded(Guard::Fence(epoch)) = records.producer {
+                    let highest = stray_fences.entry(records.stream).or_default();
+                    *highest = epoch.max(*highest);
+                }
                 if let Some(stream) = streams.get_mut(&records.stream) {
                     stream.note_lost_columns(records.batch.schema_ref().fields());
                 }
@@ -58,7 +64,10 @@ async fn setting_aside(
     for stream in streams.into_values() {
         next.streams.insert(stream.name.clone(), Arc::new(stream));
     }
-    Ok((next != *state.catalog).then(|| Definition {
+    stray_fences.retain(|_, epoch| *epoch > state.fences.epoch());
+    let has_strays = next != *state.catalog || !stray_fences.is_empty();
+    Ok(has_strays.then(|| Definition {
+        stray_fences,
         epoch: state.catalog_epoch,
         change: state.catalog.change_to(&next),
         ..Definition::default()
