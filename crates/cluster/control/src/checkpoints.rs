@@ -164,6 +164,14 @@ impl Checkpoints {
             .or(doubt)
     }
 
+    /// What an operator is shown of `subject`. With `None`, its cells are not its only copy, as far as anyone knows.
+    pub fn warning(&self, subject: Subject) -> Option<&str> {
+        // A store that is not durable is never verified.
+        let is_unverified = (1..self.failed_at).contains(&self.verified);
+        (self.trouble(subject))
+            .or(is_unverified.then_some("the store has not been checked since it failed"))
+    }
+
     /// The version up to which the input is no longer needed to recover these views or the routers.
     ///
     /// Each subject must have its full number of checkpoints, its oldest must be verified, and its
@@ -526,14 +534,15 @@ mod tests {
     #[test]
     fn a_store_that_has_failed_is_trusted_only_once_a_later_checkpoint_is_verified() {
         let cut = crate::Cut {
-            version: 1,
+            version: 2,
             ..Default::default()
         };
         let mut state = ControlState::default();
+        state.change_checkpoints(CheckpointChange::Verify(1));
         state.checkpoint_attempt = Some((Arc::new(cut), Arc::default()));
         let complete = CheckpointChange::Complete {
             checkpoint: Checkpoint {
-                version: 2,
+                version: 3,
                 ..Checkpoint::default()
             },
             unchanged: Unchanged::default(),
@@ -542,11 +551,13 @@ mod tests {
         let changes = [
             CheckpointChange::Fail("it is down".into()),
             complete,
-            CheckpointChange::Verify(2),
+            CheckpointChange::Verify(3),
         ];
         let may_be_gone = changes.map(|change| {
             state.change_checkpoints(change);
-            state.checkpoints.may_be_gone()
+            let warning = state.checkpoints.warning(Subject::Partitions);
+            assert_eq!(warning.is_some(), state.checkpoints.may_be_gone());
+            warning.is_some()
         });
         assert_eq!(may_be_gone, [true, true, false]);
     }

@@ -116,7 +116,7 @@ fn checkpoints(state: &ControlState) -> Vec<CheckpointStatus> {
             view,
             saved: newest.map(|checkpoint| (checkpoint.version, checkpoint.time_micros)),
             bytes: bytes.unwrap_or_default(),
-            error: state.checkpoints.trouble(subject).map(String::from),
+            error: state.checkpoints.warning(subject).map(String::from),
         }
     };
     [(Subject::Partitions, None)]
