@@ -328,6 +328,8 @@ These twelve explain most of the design. Read them in this order.
 - [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)
 - [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
 - [Lifting a halt lost a view](bug-lift-loses-a-view.md)
+- [After a second lifted halt, a stream's records were acknowledged and discarded](bug-fence-outlives-its-announcement.md)
+- [A restore with more partitions revived deleted rows](bug-widened-restore-forgets-a-reading.md)
 - [After a lifted halt, a new stream inherited a lost one's records](bug-lifted-halt.md)
 - [A rolling restart of full workers rebuilt their views](bug-restart-rebuilds-views.md)
 - [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
@@ -493,6 +495,8 @@ These twelve explain most of the design. Read them in this order.
 - [Every gateway was unready while one view resynced](bug-unready-in-a-resync.md)
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
 - [JSONB's `@>` stopped every worker](bug-containment-stall.md)
+- [`skewproof.checkpoints` showed no error while a view had no saved copy](bug-healthy-before-checked.md)
+- [One worker's hung disk stopped all input](bug-hung-disk-stops-input.md)
 - [Space was never freed at the limit on frozen rows](bug-full-frozen-limit.md)
 - [A read waited a minute for a lost second copy](bug-gone-copy.md)
 - [A long `IN` list made a healthy cluster seem unavailable](bug-long-lists.md)

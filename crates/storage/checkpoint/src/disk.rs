@@ -13,13 +13,15 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
+use std::pin::pin;
 use std::sync::{Arc, LazyLock, MutexGuard, PoisonError};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, UNIX_EPOCH};
 
 use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::runtime::{Builder, Handle, Runtime};
-use tokio::sync::Mutex;
+use tokio::sync::{Mutex, OwnedMutexGuard};
+use tokio::time::{Instant, timeout};
 
 use crate::folder::check_room;
 
@@ -30,12 +32,19 @@ const FILE_BYTES: u64 = 16 << 30;
 const MAX_EXPECTED: usize = 1024;
 /// The threads that wait for reads. They allocate next to nothing.
 const READING_THREADS: usize = 16;
+/// While one write has taken this long, the others fail, as on a full disk. They look so often.
+const HUNG_AFTER: Duration = Duration::from_secs(5);
+const LOOK_EVERY: Duration = Duration::from_millis(500);
 
-static READERS: LazyLock<Runtime> = LazyLock::new(|| {
+static READERS: LazyLock<Runtime> = LazyLock::new(|| threads("disk-reads", READING_THREADS));
+/// On a disk that hangs, each freeing would hold a thread that checkpoints need.
+static FREER: LazyLock<Runtime> = LazyLock::new(|| threads("disk-frees", 1));
+
+fn threads(name: &str, count: usize) -> Runtime {
     let mut runtime = Builder::new_current_thread();
-    let runtime = runtime.thread_name("disk-reads");
-    (runtime.max_blocking_threads(READING_THREADS).build()).expect("it needs no resources")
-});
+    let runtime = runtime.thread_name(name).max_blocking_threads(count);
+    runtime.build().expect("it needs no resources")
+}
 
 /// A real disk, or the simulator's.
 #[async_trait]
@@ -67,6 +76,8 @@ pub(crate) struct LocalDisk {
     threads: Handle,
     /// Writes take turns, so a disk that hangs holds only one thread.
     tail: Arc<Mutex<Option<Tail>>>,
+    /// When the last turn began.
+    began: std::sync::Mutex<Instant>,
 }
 
 /// The newest file, and its length.
@@ -75,7 +86,6 @@ type Tail = (Arc<CacheFile>, u64);
 struct CacheFile {
     file: File,
     path: PathBuf,
-    threads: Handle,
     /// The newest last.
     expected: std::sync::Mutex<VecDeque<Range<u64>>>,
 }
@@ -95,6 +105,23 @@ impl LocalDisk {
             folder: folder.into(),
             threads,
             tail: Arc::default(),
+            began: Instant::now().into(),
+        }
+    }
+
+    /// Only those that wait give up. The write that has the turn goes on, so a disk that is merely slow still fills.
+    async fn turn(&self) -> io::Result<OwnedMutexGuard<Option<Tail>>> {
+        let mut turn = pin!(self.tail.clone().lock_owned());
+        loop {
+            let tail = timeout(LOOK_EVERY, &mut turn).await;
+            let mut began = crate::lock(&self.began);
+            if let Ok(tail) = tail {
+                *began = Instant::now();
+                return Ok(tail);
+            } else if began.elapsed() >= HUNG_AFTER {
+                let why = format!("a write to {} hangs", self.folder.display());
+                return Err(io::Error::new(io::ErrorKind::TimedOut, why));
+            }
         }
     }
 }
@@ -102,13 +129,12 @@ impl LocalDisk {
 #[async_trait]
 impl Disk for LocalDisk {
     async fn write(&self, bytes: Bytes) -> io::Result<Arc<dyn DiskCopy>> {
-        let (folder, threads) = (self.folder.clone(), self.threads.clone());
-        let mut tail = self.tail.clone().lock_owned().await;
+        let (folder, mut tail) = (self.folder.clone(), self.turn().await?);
         let append = move || -> io::Result<Arc<dyn DiskCopy>> {
             check_room(&folder, bytes.len() as u64)?;
             let (file, start) = match tail.take().filter(|(_, length)| *length < FILE_BYTES) {
                 Some(tail) => tail,
-                None => (Arc::new(CacheFile::create(&folder, threads)?), 0),
+                None => (Arc::new(CacheFile::create(&folder)?), 0),
             };
             let copy = LocalCopy(file.clone(), start..start + bytes.len() as u64);
             *tail = Some((file.clone(), copy.1.end.next_multiple_of(PAGE_BYTES)));
@@ -122,7 +148,7 @@ impl Disk for LocalDisk {
 }
 
 impl CacheFile {
-    fn create(folder: &Path, threads: Handle) -> io::Result<Self> {
+    fn create(folder: &Path) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         let nanos = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
         let path = folder.join(format!("{FILE_PREFIX}{nanos:x}"));
@@ -132,7 +158,6 @@ impl CacheFile {
         Ok(Self {
             file,
             path,
-            threads,
             expected: Default::default(),
         })
     }
@@ -199,7 +224,7 @@ impl Drop for LocalCopy {
     fn drop(&mut self) {
         let pages = self.1.start..self.1.end.next_multiple_of(PAGE_BYTES);
         let cache = self.0.clone();
-        (self.0.threads).spawn_blocking(move || advise(&cache.file, pages, Advice::Free));
+        FREER.spawn_blocking(move || advise(&cache.file, pages, Advice::Free));
     }
 }
 
@@ -270,6 +295,19 @@ mod tests {
         }
         assert_eq!(copies[0].read(4990..5000).await.unwrap(), [1; 10]);
         assert_eq!(copies[1].read_blocking(0..10).unwrap(), [3; 10]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn writes_fail_while_an_earlier_one_hangs() {
+        let folder = tempfile::tempdir().unwrap();
+        let disk = LocalDisk::new(folder.path(), Handle::current());
+        let hanging = disk.turn().await.unwrap();
+        let behind = timeout(10 * HUNG_AFTER, disk.write(vec![1].into())).await;
+        let error = behind.expect("it gives up").err().unwrap();
+        assert_eq!(error.kind(), io::ErrorKind::TimedOut);
+        drop(hanging);
+        let copy = disk.write(vec![2].into()).await.unwrap();
+        assert_eq!(copy.read_blocking(0..1).unwrap(), [2]);
     }
 
     #[tokio::test]
