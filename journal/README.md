@@ -496,6 +496,7 @@ These twelve explain most of the design. Read them in this order.
 - [`up` ended every node when its output could not be written](bug-unwritable-output.md)
 - [JSONB's `@>` stopped every worker](bug-containment-stall.md)
 - [`skewproof.checkpoints` showed no error while a view had no saved copy](bug-healthy-before-checked.md)
+- [Beside a full disk, long reads never ended](bug-full-disk-restarts-reads.md)
 - [One worker's hung disk stopped all input](bug-hung-disk-stops-input.md)
 - [Space was never freed at the limit on frozen rows](bug-full-frozen-limit.md)
 - [A read waited a minute for a lost second copy](bug-gone-copy.md)

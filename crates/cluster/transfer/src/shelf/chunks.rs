@@ -2,7 +2,7 @@
 //!
 //! Nothing here is checked, since each block of a segment has a checksum of its own.
 //!
-//! A reader never waits here, since its thread must go on answering pings. It starts again when the bytes have come.
+//! A reader never waits here, since its thread must go on answering pings. It pauses or starts again until the bytes have come.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;

@@ -64,8 +64,6 @@ pub struct WorkerShelf {
     shared: Arc<Shared>,
     /// How many times segments have been lost, and until when the disk is doubted.
     doubt: Mutex<Option<(u32, Instant)>>,
-    /// Whether the last write to the disk failed.
-    is_full: AtomicBool,
     is_cramped: AtomicBool,
     /// Held for each segment that is being copied from the store, though nothing waits for it.
     turns: Turns,
@@ -81,6 +79,10 @@ struct Shared {
     store: OnceLock<Store>,
     chunks: Chunks,
     arrived: Notify,
+    /// Whether the last write to the disk failed.
+    is_full: AtomicBool,
+    /// Whether a read has waited for the store in vain, and nothing has come from there since.
+    is_store_silent: AtomicBool,
 }
 
 enum Chore {
@@ -178,7 +180,7 @@ impl WorkerShelf {
     ) -> Result<(), String> {
         for (segment, address) in segments {
             let is_absent = || matches!(segment.at_hand(), (None, None));
-            while is_absent() && !self.is_full.load(Relaxed) {
+            while is_absent() && !self.shared.is_full.load(Relaxed) {
                 sleep(ABSENT_PAUSE).await;
             }
             if is_absent() {
@@ -259,7 +261,7 @@ impl WorkerShelf {
             let (bytes, saved) = with_places(&segment, |it| (it.memory.clone(), it.address()))?;
             if let Some(bytes) = bytes.filter(|_| saved.is_some() || !is_doubted) {
                 let written = store.disk()?.write(bytes).await;
-                let was_full = self.is_full.swap(written.is_err(), Relaxed);
+                let was_full = self.shared.is_full.swap(written.is_err(), Relaxed);
                 match written {
                     Ok(copy) => {
                         with_places(&segment, |it| {
@@ -281,7 +283,7 @@ impl WorkerShelf {
 
     async fn wait_for_turn(&self, bytes: u64) -> Option<SemaphorePermit<'_>> {
         let turn = (self.turns.0.take(bytes.max(COPIED_BYTES / COPIES_AT_ONCE))).await;
-        if self.is_full.load(Relaxed) {
+        if self.shared.is_full.load(Relaxed) {
             sleep(DISK_DOUBTED_FOR).await;
         }
         turn

@@ -77,7 +77,13 @@ impl SegmentFile for Segment {
                 let read = self.shared.read(&*disk, range);
                 read.inspect_err(|_| self.reject()).ok()
             }
-            _ => self.read_at_once(range),
+            _ => self.read_at_once(range.clone()).or_else(|| {
+                self.shared.await_store(|| match self.at_hand() {
+                    (None, None) => (self.ask_store(std::slice::from_ref(&range)))
+                        .and_then(|()| self.shared.chunks.read(self.number, range.clone())),
+                    _ => self.read_at_once(range.clone()),
+                })
+            }),
         }
     }
 
@@ -186,6 +192,7 @@ impl Segment {
         (places.memory, places.is_needed_whole, places.misses) = (Some(bytes), false, 0);
         drop(places);
         self.shared.chunks.forget(self.number);
+        self.shared.is_store_silent.store(false, Relaxed);
         self.shared.arrived.notify_one();
     }
 
@@ -248,6 +255,7 @@ impl Segment {
                     .filter(|it| it.len() as u64 == range.end - range.start)
                 {
                     Some(bytes) => {
+                        segment.shared.is_store_silent.store(false, Relaxed);
                         (segment.shared.chunks).fill(segment.number, range.start, &bytes)
                     }
                     None => segment.need_whole(),
