@@ -329,6 +329,8 @@ These twelve explain most of the design. Read them in this order.
 - [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
 - [Lifting a halt lost a view](bug-lift-loses-a-view.md)
 - [After a second lifted halt, a stream's records were acknowledged and discarded](bug-fence-outlives-its-announcement.md)
+- [After a lifted halt, a sink skipped versions without a gap](bug-lift-silences-sinks.md)
+- [After a lifted halt, a followed table stopped for good](bug-lift-stops-a-followed-table.md)
 - [A restore with more partitions revived deleted rows](bug-widened-restore-forgets-a-reading.md)
 - [After a lifted halt, a new stream inherited a lost one's records](bug-lifted-halt.md)
 - [A rolling restart of full workers rebuilt their views](bug-restart-rebuilds-views.md)

@@ -6,8 +6,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from support.harness import Cluster
+from support.followed_topics import Changes
+from support.harness import Cluster, Kafka, eventually
 from support.identity import NO_CHECKPOINTS, await_newer_notes, empty, followers, halt_number, small, stopped
+from support.receivers import serving
 
 
 @contextmanager
@@ -75,3 +77,27 @@ def test_records_count_although_the_input_has_the_fence_of_a_lost_renaming(tmp_p
     with set_back(small(cluster.directory, *NO_CHECKPOINTS), copy, work, "SELECT FROM s") as lifted:
         lifted.produce("s", "p", 0, b'{"k": 2}')
         lifted.await_rows("SELECT k FROM s ORDER BY k", [(1,), (2,)])
+
+
+def test_a_sink_that_is_ahead_of_the_versions_announces_a_gap_and_goes_on(tmp_path: Path) -> None:
+    with serving() as webhook:
+        schema = f"CREATE STREAM s (k INT); CREATE TABLE t (k INT PRIMARY KEY); CREATE SINK k FROM t {webhook.options}"
+        work = ";".join(f"INSERT INTO t VALUES ({k})" for k in range(300))
+        sent = "SELECT FROM skewproof.sinks WHERE delivered >= 300"
+        with set_back(copied(tmp_path, schema), tmp_path / "copy", work, sent) as lifted:
+            eventually(lambda: any("gap" in it for it in webhook.changes()))
+            lifted.sql("INSERT INTO t VALUES (-1)")
+            eventually(lambda: any(it.get("row") == {"k": -1} for it in webhook.changes()))
+
+
+def test_a_table_goes_on_following_although_a_lost_alter_closed_its_reading(tmp_path: Path, kafka: Kafka) -> None:
+    topic = Changes(kafka)
+    topic.send([(1, {"v": 1, "w": 1})])
+    with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        table = topic.table(cluster, "id INT PRIMARY KEY, v INT")
+        topic.await_copied(cluster, table)
+    shutil.copytree(tmp_path / "cluster/log/control-0", tmp_path / "copy")
+    with set_back(cluster, tmp_path / "copy", f"ALTER TABLE {table} ADD w INT", f"SELECT FROM {table} WHERE w = 1") as lifted:
+        topic.send([(2, {"v": 2, "w": 2})])
+        lifted.await_rows(f"SELECT * FROM {table} ORDER BY id", [(1, 1), (2, 2)])

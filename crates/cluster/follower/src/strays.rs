@@ -1,13 +1,15 @@
 //! Finds what the input has of definitions that the control log has lost.
 //!
 //! **Invariant:** once a halt is lifted, no id or slot that the input uses is given to something else, and new records
-//! are behind none of its fences.
+//! are behind none of its fences. No table goes on with a reading of its topic that the input has closed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use skewproof_control::{ControlState, Definition, Entry};
-use skewproof_input::{Guard, Producer, Unfinished, unpack};
+use skewproof_input::{
+    Guard, Producer, Records, SEQUENCE_LIMIT, Span, TopicNote, Unfinished, unpack,
+};
 use skewproof_log::{Log, LogError, Partition};
 use skewproof_query::Stream;
 
@@ -57,6 +59,11 @@ async fn setting_aside(
                 }
                 if let Some(stream) = streams.get_mut(&records.stream) {
                     stream.note_lost_columns(records.batch.schema_ref().fields());
+                    if let Some((topic, closed)) =
+                        stream.topic.as_mut().zip(closed_reading(&records))
+                    {
+                        topic.rereads = topic.rereads.max(closed.saturating_add(1));
+                    }
                 }
             }
         }
@@ -72,4 +79,18 @@ async fn setting_aside(
         change: state.catalog.change_to(&next),
         ..Definition::default()
     }))
+}
+
+/// The reading of a topic whose numbers these records take for good, if any.
+fn closed_reading(records: &Records) -> Option<u16> {
+    let generation = match &records.producer {
+        _ if records.sequence < SEQUENCE_LIMIT => return None,
+        Producer::Topic { .. } => 0,
+        Producer::TopicNote(.., note) => match **note {
+            TopicNote::Generation(generation) => generation,
+            _ => return None,
+        },
+        _ => return None,
+    };
+    u16::try_from(generation / Span::GENERATIONS_OF_A_READING).ok()
 }

@@ -213,9 +213,17 @@ impl Runner {
             ensure!(number == journal.numbers.end, "the journal lacks a record");
             journal.push(serde_json::from_str(&body)?);
         }
-        // The journal may have only a part of its last version.
-        let next =
-            (journal.version.max(saved + 1)).max(control.sink_beginning(self.sink.id).unwrap_or(0));
+        // A lifted halt has set the versions back, and their numbers will be used again.
+        let coming = sinks.client.0.control.state().head() + 1;
+        let start = match journal.version > coming {
+            true => Err(Break {
+                version: coming,
+                error: None,
+            }),
+            // The journal may have only a part of its last version.
+            false => Ok((journal.version.max(saved + 1))
+                .max(control.sink_beginning(self.sink.id).unwrap_or(0))),
+        };
         journal.presume(None);
         *lock(&self.state) = State {
             outages: match journal.numbers.end {
@@ -228,7 +236,7 @@ impl Runner {
         };
         tokio::select! {
             biased;
-            failure = self.save(sinks, &sink, next) => failure,
+            failure = self.save(sinks, &sink, start) => failure,
             failure = self.keep_paging_recorded(sinks), if pages => failure,
             failure = self.retry(sinks) => failure,
             failure = self.deliver(sinks, pages) => failure,
@@ -236,16 +244,19 @@ impl Runner {
         }
     }
 
-    /// Saves the changes of every version from `next` on, or else a gap.
+    /// Saves the changes of every version from `next` on, or else a gap. It may have to begin with one.
     async fn save(
         &self,
         sinks: &Arc<Sinks>,
         sink: &Arc<Sink>,
-        mut next: Version,
+        mut next: Result<Version, Break>,
     ) -> Result<Infallible> {
         let (control, mut pause) = (&sinks.client.0.control, FIRST_PAUSE);
         loop {
-            let Break { version, error } = self.follow(sinks, sink, next).await?;
+            let Break { version, error } = match next {
+                Ok(next) => self.follow(sinks, sink, next).await?,
+                Err(broken) => broken,
+            };
             if !lock(&self.state).journal.is_in_gap {
                 let gap = vec![(version, Step::Gap.into())];
                 self.prepare_for(sinks, &gap).await?;
@@ -265,7 +276,7 @@ impl Runner {
                 self.to_save.notified().await;
                 self.check_journal_end().await?;
             }
-            next = version.max(control.state().head() + 1);
+            next = Ok(version.max(control.state().head() + 1));
         }
     }
 
