@@ -85,9 +85,9 @@ def test_a_sink_that_is_ahead_of_the_versions_announces_a_gap_and_goes_on(tmp_pa
         work = ";".join(f"INSERT INTO t VALUES ({k})" for k in range(300))
         sent = "SELECT FROM skewproof.sinks WHERE delivered >= 300"
         with set_back(copied(tmp_path, schema), tmp_path / "copy", work, sent) as lifted:
-            eventually(lambda: any("gap" in it for it in webhook.changes()))
+            eventually(lambda: any("gap" in it for it in webhook.arrivals))
             lifted.sql("INSERT INTO t VALUES (-1)")
-            eventually(lambda: any(it.get("row") == {"k": -1} for it in webhook.changes()))
+            eventually(lambda: any(it.get("row") == {"k": -1} for it in webhook.arrivals))
 
 
 def test_a_table_goes_on_following_although_a_lost_alter_closed_its_reading(tmp_path: Path, kafka: Kafka) -> None:
