@@ -297,7 +297,6 @@ These twelve explain most of the design. Read them in this order.
 
 [Known issues](../docs/known-issues.md) says what is left of each.
 
-- [An `UPDATE` just after `SET` or `RESET` can be undone](bug-update-just-after-set.md)
 - [A stream that began at a topic's end began in the wrong place](bug-latest-start.md)
 - [A moved key keeps its older row if its producers' clocks disagree](bug-moved-keys-and-clocks.md)
 - [A view was lost with a router, while the store was failing](bug-deferred-only-copy.md)
@@ -611,6 +610,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: topics and change events
 
+- [An `UPDATE` just after `SET` or `RESET` was undone](bug-update-just-after-set.md)
 - [A deleted row stayed, because compaction had left only its tombstone](bug-compacted-deletion.md)
 - [A gzip or zstd batch could not be read](bug-compressed-topics.md)
 - [A gateway that had lost the log kept its share of every topic](bug-copier-without-log.md)

@@ -80,13 +80,7 @@ def frozen(cluster: Cluster, gateway: int) -> Iterator[None]:
         cluster.kill(f"gateway-{gateway}", signal.SIGCONT)
 
 
-UPDATE_UNDONE = pytest.RaisesExc(AssertionError, match=r"(?s)is undone.* in \{-1\}")
-OPEN_BUG = pytest.mark.xfail(reason="see journal/bug-update-just-after-set.md", strict=False, raises=UPDATE_UNDONE)
-
-
-@pytest.mark.parametrize(
-    ("seed", "version"), [pytest.param(1, "", marks=OPEN_BUG), (2, ", version_column = 'version'")], ids=["ordered", "versioned"]
-)
+@pytest.mark.parametrize(("seed", "version"), [(1, ""), (2, ", version_column = 'version'")], ids=["ordered", "versioned"])
 def test_a_table_equals_its_source_but_for_what_statements_wrote(tmp_path: Path, kafka: Kafka, seed: int, version: str) -> None:
     draw, columns = random.Random(seed), ["v", "a", "c"]
     model = Model(Changes(kafka, PARTITIONS), draw)

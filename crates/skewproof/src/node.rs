@@ -462,7 +462,7 @@ async fn run_gateway(args: &Args) -> Result<()> {
     let sql = bind(args.sql_listen)?;
     let client = run_client(args.config()?, args.open_log(false).await?, &http_pool).await?;
     let topics = args.source_topics()?;
-    skewproof_connectors::check_new_topics(&client, topics.clone());
+    skewproof_connectors::check_statements(&client, topics.clone());
     let outlets = skewproof_sinks::Outlets::new(topics.default_brokers.clone());
     let sinking = skewproof_node::run_sinks(client.clone(), std::sync::Arc::new(outlets));
     let copying = skewproof_connectors::run(client.clone(), args.config()?.name, topics);

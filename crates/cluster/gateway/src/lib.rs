@@ -49,6 +49,7 @@ mod reads;
 mod records;
 mod remote;
 mod renewing;
+mod rereading;
 mod sinks;
 mod snapshot;
 mod staleness;
@@ -145,6 +146,7 @@ struct Shared {
     subscribers: Vec<mpsc::UnboundedSender<Subscribe>>,
     crowds: lanes::Crowds,
     topic_check: OnceLock<TopicCheck>,
+    rereadings: rereading::Rereadings,
     find_owner: OnceLock<Box<skewproof_define::FindOwner>>,
 }
 
@@ -254,6 +256,7 @@ impl Client {
             subscribers,
             crowds: lanes::Crowds::default(),
             topic_check: OnceLock::new(),
+            rereadings: rereading::Rereadings::default(),
             find_owner: OnceLock::new(),
             undecided,
             overdue,

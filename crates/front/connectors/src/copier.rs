@@ -354,7 +354,7 @@ impl Copier {
             if !(gathering.is_continuous(&mut lookups)? && may_save(&mut gathering)?) {
                 break;
             }
-            if !(is_idle || self.confirm_columns(stop)) {
+            if !(is_idle || self.confirm_definition(stop)) {
                 break;
             }
             checked = Instant::now();
@@ -556,12 +556,11 @@ impl Copier {
         Ok((gathering, feed))
     }
 
-    /// Waits until a catalog that is newer than the fetched messages gives the stream no other columns.
-    /// A field of a new column would be passed over. Returns false if the copier was stopped first, as
-    /// it soon is after an `ALTER`.
-    fn confirm_columns(&self, stop: &Stop) -> bool {
-        let own = &self.stream;
-        let is_altered = |it: &Arc<Stream>| it.id == own.id && it.schema() != own.schema();
+    /// Waits until a catalog that is newer than the fetched messages defines the stream as this copier has it.
+    /// **So what is written after an `ALTER` has returned is copied by the new definition.** Returns false if
+    /// the copier was stopped first, as it soon is after an `ALTER`.
+    fn confirm_definition(&self, stop: &Stop) -> bool {
+        let is_altered = |it: &Arc<Stream>| it.id == self.stream.id && *it != self.stream;
         while !(self.runtime.block_on(self.client.fresh_catalog()))
             .is_ok_and(|catalog| !catalog.streams().any(is_altered))
         {

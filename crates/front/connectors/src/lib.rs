@@ -146,8 +146,10 @@ impl Team {
     }
 }
 
-/// Has the client check the topic of each stream that it is asked to create.
-pub fn check_new_topics(client: &Client, topics: Topics) {
+/// Has the client check the topic of each stream that it is asked to create, and hold back the writes that a
+/// second reading could overwrite.
+pub fn check_statements(client: &Client, topics: Topics) {
+    client.judge_readings_with(readings::is_read_again);
     client.check_topics_with(move |topic| {
         let topics = topics.clone();
         let (sender, verdict) = tokio::sync::oneshot::channel();

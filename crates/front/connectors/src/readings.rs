@@ -1,9 +1,9 @@
 //! What the readings of a topic have copied. No I/O.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use skewproof_input::{Producer, Progress, Span, TopicNote};
+use skewproof_input::{Producer, Progress, SEQUENCE_LIMIT, Span, TopicNote, TopicPlace};
 
 use crate::agreement::Fingerprint;
 use crate::history::unpack_last;
@@ -81,6 +81,40 @@ pub fn pasts(saved: &[Progress], topic: u128, readings: Range<u32>) -> BTreeMap<
         past.latest_millis = past.latest_millis.max(span.latest_millis);
     }
     pasts
+}
+
+/// Whether a table that has `saved` this progress has shut out the readings before this one, and has since come
+/// past all that they met. Only the topic that it reads now can show that, if one has been made again.
+pub fn is_read_again(saved: &[Progress], reading: u16) -> bool {
+    let previous = first_generation(reading.saturating_sub(1));
+    let topic_of = |it: &Progress| match &it.producer {
+        Producer::Topic { id, .. } => (previous == 0).then_some(*id),
+        Producer::TopicNote(id, _, note) => {
+            (**note == TopicNote::Generation(previous)).then_some(*id)
+        }
+        _ => None,
+    };
+    let lasts = |topic, readings| {
+        let spans = copied_spans(saved, topic, readings).into_iter();
+        spans.filter_map(|((at, span), it)| Some((at, (span.epoch, unpack_last(it.last?).0))))
+    };
+    let has_passed_all = |topic| {
+        let positions = notes(saved, topic, TopicNote::Position);
+        let mut reached = BTreeMap::new();
+        for (partition, last) in lasts(topic, reading.into()..u32::MAX) {
+            let known = reached.entry(partition).or_insert(last);
+            *known = last.max(*known);
+        }
+        // A position passes dropped messages, and a later epoch passes a tail that was lost.
+        lasts(topic, 0..reading.into()).all(|(partition, last)| {
+            let position = positions.get(&partition);
+            position.is_some_and(|it| TopicPlace::from_number(*it).offset() > last.1)
+                || reached.get(&partition) >= Some(&last)
+        })
+    };
+    let closed = saved.iter().filter(|it| it.next_sequence == SEQUENCE_LIMIT);
+    let topics = BTreeSet::from_iter(closed.filter_map(topic_of));
+    reading == 0 || topics.into_iter().any(has_passed_all)
 }
 
 /// Whether the readings that copied these `spans` have come to a message.

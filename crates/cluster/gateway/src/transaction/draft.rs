@@ -213,7 +213,11 @@ impl Changes {
             true => client.0.control.state(),
             false => client.fresh_state().await?,
         };
-        self.draft(&state).await
+        let draft = self.draft(&state).await?;
+        if let Some(table) = draft.catalog().stream(name).filter(|it| it.follows_topic()) {
+            Box::pin(client.until_read_again(table, &state.catalog)).await?;
+        }
+        Ok(draft)
     }
 
     /// Fails if the definitions no longer apply to the catalog of `state`, or if another session has renamed

@@ -6,6 +6,7 @@ use proptest::sample::Index;
 use proptest::test_runner::RngSeed;
 
 use super::*;
+use crate::readings::is_read_again;
 
 const KEYS: i64 = 4;
 /// The source has had all these from its start.
@@ -207,15 +208,22 @@ impl Trial {
             note: note.as_deref().map(Value::from),
             changes: self.changes.len(),
             copied: self.copied,
-            may_be_undone: self.is_set_pending,
+            may_be_undone: self.is_set_pending && !self.is_read_again(),
         };
         self.edits.insert(id, edit);
+    }
+
+    /// A gateway holds statements back until this is so.
+    fn is_read_again(&self) -> bool {
+        let reading = self.cluster.stream("t").topic.as_ref().unwrap().redeclared;
+        self.kind == ORDERED && is_read_again(&self.cluster.progress().unwrap(), reading)
     }
 
     fn check(&mut self, compacts: bool, forgets: bool) {
         self.cluster.copy();
         (self.copied, self.is_set_pending) = (self.changes.len(), false);
         (0..KEYS).for_each(|id| self.check_row(id));
+        assert!(self.kind != ORDERED || self.is_read_again());
         assert_eq!(self.cluster.proofs, [""; 0], "a healthy table is stopped");
         // A change that the table has yet to accept stays, as it must for any reader to get it.
         let is_readable = |it: &Change| self.has_epoch || !it.needs_epoch;
