@@ -82,13 +82,18 @@ impl Verdict {
 }
 
 /// Why messages around one may have been missed, or count twice.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Doubt {
     /// The partition's history has visibly changed, and any guess at how may be wrong.
     Rewritten(&'static str),
     /// An ordinary fault or a restore explains what is seen, and only a rare coincidence makes that guess wrong.
     Unlikely(&'static str),
 }
+
+const ONCE_COMPACTED: Doubt = Doubt::Unlikely(
+    "the partition lacks messages that were copied from it, so it is taken to have been compacted, \
+     although it is not now; if it was restored instead, new messages from this offset on are missed",
+);
 
 /// What the log holds of one span.
 #[derive(Default)]
@@ -367,6 +372,8 @@ impl History {
         if !self.present.contains_key(&0) {
             self.begin(message, floor, false);
             self.doubt = self.doubt.or(doubt);
+        } else if !is_proved && doubt == Some(ONCE_COMPACTED) {
+            self.doubt = doubt;
         }
         Ok(())
     }
@@ -506,12 +513,24 @@ fn is_held(
     };
     // Without its last message it may still be the same span, which has lost its tail. But that
     // would not put another message of the same epoch there.
-    Ok(match source.at(offset)? {
+    let at_last = source.at(offset)?;
+    Ok(match at_last {
         Found::Message(last) if (last.epoch, last.offset) == (message.epoch, offset) => {
             let is_same = matches(last.checksum);
             (is_same || !matches!(found, Found::Deleted)).then_some(is_same)
         }
         _ if is_hidden && !source.may_be_compacted() => {
+            // Compaction that has been turned off again leaves only old messages, between two holes.
+            let is_earlier =
+                |it: Fingerprint| it.epoch == message.epoch && it.offset < first.offset;
+            if (first.offset..offset).contains(&message.offset)
+                && message.millis <= copied.latest_millis
+                && holds(at_last, message.epoch, offset, matches).is_none()
+                && !matches!(source.at(first.floor)?, Found::Message(it) if is_earlier(it))
+            {
+                *doubt = Some(ONCE_COMPACTED);
+                return Ok(None);
+            }
             *doubt = Some(Doubt::Unlikely(
                 "the partition lacks messages that were copied from it, so it is taken to have been \
                  restored, and is copied from this offset on; if the topic was compacted until lately \

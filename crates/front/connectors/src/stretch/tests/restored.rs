@@ -58,3 +58,19 @@ fn the_rejects_suspect_a_restore_whose_old_offsets_were_trimmed_if_its_epoch_is_
     }
     Ok(())
 }
+
+#[test]
+fn compaction_that_was_never_seen_is_reported_and_has_nothing_count_twice() -> Result<()> {
+    let mut whole = Partition::default().with(0, 0..10).with(1, 10..100);
+    whole.is_never_compacted = true;
+    for (gone, notices) in [(&[10, 99][..], 1), (&[10], 0), (&[99], 0)] {
+        let mut cluster = copy_all(std::slice::from_ref(&whole))?;
+        let mut thinned = whole.with(1, 100..110);
+        thinned.messages.retain(|it| !gone.contains(&it.offset));
+        let mut stretch = cluster.fetch(&thinned, usize::MAX)?;
+        assert_eq!((stretch.notices.len(), stretch.proofs.len()), (notices, 0));
+        cluster.save(&mut stretch)?;
+        assert_eq!(cluster.records(0), Vec::from_iter(0..110));
+    }
+    Ok(())
+}
