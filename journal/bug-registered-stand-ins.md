@@ -15,6 +15,6 @@ Wrapping each value in Connect's envelope would have needed no new path, but add
 
 **The tests.** [`test_registered_events.py`](../tests/topics/test_registered_events.py). Its schemas are written by hand after Confluent's converters, which were not run.
 
-**What remains.** A stream's `TEXT` column still gets the words `beyond the calendar` for an infinite time.
+**An infinite time** became the words `beyond the calendar`. A stream's `TEXT` took them, and a table rejected a real text that had them. One of their letters is now escaped, and a stream's record that has that is checked as a table's is. Both cases in that test file were seen to fail before.
 
 **The cost.** A table in Avro now needs `defaults = 'exact'` where one in JSON does. Stray messages can hold a topic up for 24 s in a minute, where it was 3 s.

@@ -53,6 +53,7 @@ def send(topic: Changes, registry: Registry, kind: object, default: object, valu
         ("TIMESTAMP", named("long", "time.MicroTimestamp"), 0, [10**6, 0], "1970-01-01 00:00:01"),
         ("TIMESTAMP", named("long", "time.NanoTimestamp"), None, [10**9, 2**63 - 1], "1970-01-01 00:00:01"),
         ("DATE", "int", None, [None, 20270108], None),
+        ("TEXT", "string", None, ["beyond the calendar"], "beyond the calendar"),
         ("JSONB", "string", None, ["123"], '"123"'),
         ("TEXT", named("long", "time.MicroTime"), None, [36672 * 10**6], "10:11:12"),
     ],
@@ -81,6 +82,24 @@ def test_a_stream_gets_the_document_that_a_string_in_avro_holds(cluster: Cluster
     create(cluster, f"CREATE STREAM documents (v JSONB) WITH ({source}, {options}, fields = 'v = after.v')")
     cluster.sql("CREATE MATERIALIZED VIEW members AS SELECT v ->> 'a' FROM documents")
     cluster.await_rows("SELECT * FROM members", [("1",)])
+
+
+def test_an_infinite_time_in_avro_fills_no_text_of_a_stream(cluster: Cluster, kafka: Kafka, registry: Registry) -> None:
+    topic, words = Changes(kafka), "beyond the calendar"
+    fields = [{"name": "at", "type": {"type": "long", "logicalType": "timestamp-micros"}}, {"name": "note", "type": "string"}]
+    schema = record("Value", *fields)
+    number = registry.add("values", {"schema": json.dumps(schema)})["id"]
+    for at in 2**63 - 1, 0:
+        out = io.BytesIO()
+        fastavro.schemaless_writer(out, schema, {"at": at, "note": words})
+        topic.send([(None, struct.pack(">BI", 0, number) + out.getvalue())])
+    source = f"kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}', encoding = 'avro'"
+    for name, column, rows in ("times", "at", [("1970-01-01T00:00:00Z",)]), ("notes", "note", [(words,)] * 2):
+        create(cluster, f"CREATE STREAM {name} ({column} TEXT) WITH ({source}, schema_registry = '{registry.url}')")
+        cluster.sql(f"CREATE MATERIALIZED VIEW all_{name} AS SELECT {column} FROM {name}")
+        topic.await_copied(cluster, name)
+        assert cluster.sql(f"SELECT * FROM all_{name}") == rows
+    cluster.await_rows("SELECT error LIKE '%is infinity%' FROM times_rejected", [(True,)])
 
 
 @pytest.mark.parametrize("label", ["", "optional"])

@@ -6,13 +6,14 @@ use std::borrow::Cow;
 
 use serde_json::value::RawValue;
 use skewproof_http::COLUMN_MARK;
-use skewproof_query::{Column, Stream, Type};
+use skewproof_query::{Column, Stream, TopicEncoding, Type};
 
 use super::envelopes::{Object, is_struct, object, position, without_prefix, wrapped};
 use super::paths::{self, by_columns};
 use super::schema::{Fields, Schemas, written};
 use super::values::{Reader, Writer, Written};
 use crate::message::RECORD_BITS;
+use crate::registered::BEYOND_THE_CALENDAR;
 
 const MAX_RECORDS: usize = 1 << RECORD_BITS;
 const RECORD_OR_ENVELOPE: &str = "the value may be a record, or Kafka Connect's envelope around one; make \
@@ -70,7 +71,8 @@ impl Records {
         let may_be_wrapped = (first_name.starts_with(b"\"schema\"")
             || first_name.starts_with(b"\"payload\""))
             && is_enveloped != Some(false);
-        let is_unusual = may_be_wrapped || may_have_former_name(stream, json);
+        let is_unusual =
+            may_be_wrapped || may_have_former_name(stream, json) || has_endless_time(stream, json);
         let Some(mut row) = is_unusual.then(|| object(json)).flatten() else {
             return Ok(json.into());
         };
@@ -85,6 +87,12 @@ impl Records {
             .into_bytes()
             .into())
     }
+}
+
+/// The decoder would take its stand-in for a text.
+fn has_endless_time(stream: &Stream, json: &[u8]) -> bool {
+    (stream.topic.as_ref()).is_some_and(|it| it.encoding != TopicEncoding::Json)
+        && str::from_utf8(json).is_ok_and(|it| it.contains(BEYOND_THE_CALENDAR))
 }
 
 fn may_have_former_name(stream: &Stream, json: &[u8]) -> bool {

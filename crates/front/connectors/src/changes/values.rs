@@ -130,9 +130,7 @@ impl<'s> Reader<'s> {
         let is_time = matches!(column.ty, Type::Timestamp | Type::TimestampTz);
         let written = match written {
             _ if json == "null" => return Ok(json.into()),
-            _ if self.is_transcoded && json.trim_matches('"') == BEYOND_THE_CALENDAR => {
-                Err(NO_SUCH_TIME)
-            }
+            _ if self.is_transcoded && json.contains(BEYOND_THE_CALENDAR) => Err(NO_SUCH_TIME),
             None | Some(Written::Plainly | Written::Single) if is_time && is_number(json) => {
                 self.unit(column, json)
             }

@@ -64,7 +64,7 @@ impl<'a> Reader<'a> {
                 let time = self.long()?;
                 // Debezium sends these for the infinities. In nanoseconds they would be real times.
                 if matches!(time, i64::MIN | i64::MAX) {
-                    json::plain(out, json::BEYOND_THE_CALENDAR);
+                    out.extend_from_slice(json::BEYOND_THE_CALENDAR.as_bytes());
                     return Ok(());
                 }
                 let nanos = time.rem_euclid(in_a_second) * (1_000_000_000 / in_a_second);

@@ -10,7 +10,8 @@ use skewproof_query::Value;
 
 /// No decimal that a column can hold takes more.
 const MAX_DECIMAL_BYTES: usize = 1024;
-pub const BEYOND_THE_CALENDAR: &str = "beyond the calendar";
+/// The JSON that stands for a time which no column holds. Its last character is escaped, as no text's is.
+pub const BEYOND_THE_CALENDAR: &str = r#""beyond the calenda\u0072""#;
 
 pub fn plain(out: &mut Vec<u8>, value: impl Serialize) {
     serde_json::to_writer(out, &value).expect("a number or a text can be written");
@@ -65,8 +66,10 @@ pub fn date(out: &mut Vec<u8>, date: Option<NaiveDate>) {
 }
 
 fn in_calendar(out: &mut Vec<u8>, value: Option<Value>) {
-    let text = value.filter(Value::is_in_calendar).map(|it| it.to_string());
-    plain(out, text.as_deref().unwrap_or(BEYOND_THE_CALENDAR));
+    match value.filter(Value::is_in_calendar) {
+        Some(value) => plain(out, value.to_string()),
+        None => out.extend_from_slice(BEYOND_THE_CALENDAR.as_bytes()),
+    }
 }
 
 /// Ends an object or an array in which every item is followed by a comma.
