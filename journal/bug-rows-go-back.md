@@ -7,8 +7,11 @@
 **The fix.** Each of those misleads for a reason of its own: an LSN for a late commit or a restored source, and a time for a clock that is set back. A change is now [passed over](../crates/front/connectors/src/origins/sharing.rs) if both are lower than those of its key's last change, which the key's origin already had.
 A snapshot's row is never compared. Equal times count as later, since an insertion that waited for its key's deletion has the lower LSN, and can commit in the same millisecond.
 
-**What remains.** A row can still go back among its states of one millisecond. Other sources' events have no such pair, and flattened rows need `add.fields=op,source.ts_ms,lsn`.
+MySQL's events have a file and a position, and SQL Server's have `commit_lsn`. Those [stand in for the LSN](../crates/front/connectors/src/precedence.rs), in a column of the origins that such tables left empty. Places in the logs of two MySQL servers are not compared.
 
-**The test.** `no_row_goes_back_while_debezium_repeats_itself` in [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs). It was seen to fail without the fix.
+**What remains.** A row can still go back among its states of one millisecond, or of one second where MySQL's times are no finer. Letting equal times count as a repeat would lose a change for good if Debezium moved to another replica in that second, since a replica has its own positions and its primary's `server_id`.
+Other sources' events are not compared, and flattened rows need those fields and `op` in `add.fields`.
+
+**The tests.** The two named `no_row_goes_back_while_debezium_repeats_…` in [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs). Both were seen to fail without their fixes. The events of MySQL and SQL Server are written by hand, and neither database was run.
 
 **The cost.** If a source is restored to an earlier LSN while its clock is behind by more than the restore took, its changes of the keys that it wrote last are passed over until either has caught up.

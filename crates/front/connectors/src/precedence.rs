@@ -11,6 +11,26 @@ pub struct SourceTime {
     pub is_snapshot: bool,
 }
 
+/// Where MySQL or SQL Server has logged a change. Its higher bits tell one server's log from another's, and the
+/// highest is set, as no LSN's is. Stored origins depend on how it is made.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct LogPlace(pub u64);
+
+impl LogPlace {
+    const PLACE_BITS: u32 = 48;
+
+    /// The numbers of files wrap around, so only a time can confirm the order of two places.
+    pub fn new(log: &[&str], file: u64, offset: u64) -> Self {
+        let log = u64::from(crc32fast::hash(log.join("/").as_bytes()));
+        let place = (file & 0xffff) << 32 | offset.min(u32::MAX.into());
+        Self(1 << 63 | log << Self::PLACE_BITS | place)
+    }
+
+    pub fn is_before(self, other: Self) -> bool {
+        self.0 >> Self::PLACE_BITS == other.0 >> Self::PLACE_BITS && self.0 < other.0
+    }
+}
+
 /// The times of one change.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Times {

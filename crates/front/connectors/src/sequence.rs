@@ -102,6 +102,7 @@ impl Sequence {
         let (stream, values) = (self.changes.stream(), &change.values);
         let mut it = self.arrival(place, fetched, self.changes.key_of(values));
         (it.origin.times.source, it.origin.lsn) = (change.source_time, change.lsn);
+        it.origin.log_place = change.log_place;
         (it.is_insertion, it.step) = (change.is_insertion, change.step);
         (it.is_of_snapshot, it.adds_row) = (change.is_of_snapshot, change.adds_row);
         it.may_share_key = change.may_share_key;
@@ -148,6 +149,7 @@ impl Sequence {
                     source: None,
                 },
                 lsn: None,
+                log_place: None,
                 round_millis: fetched.round_millis,
                 reading: self.changes.topic().rereads,
                 slots,

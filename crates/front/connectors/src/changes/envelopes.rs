@@ -8,7 +8,7 @@ use skewproof_query::{ChangeFormat, Column, DELETED, Stream, Table, Type, Value}
 use super::paths::{self, by_columns};
 use super::values::Writer;
 use crate::origins::Step;
-use crate::precedence::SourceTime;
+use crate::precedence::{LogPlace, SourceTime};
 use crate::snapshots::SnapshotEnd;
 
 /// What Debezium's flattening can add to a row. Both are always strings.
@@ -272,6 +272,23 @@ impl<'a> Event<'a> {
             lsn,
             adds_row: self.op == Op::Insert,
         })
+    }
+
+    /// `None` for a snapshot's row, whose place is not that of any change of its own.
+    pub fn log_place(&self) -> Option<LogPlace> {
+        let source = (self.op != Op::Read).then(|| self.source())?;
+        let text = |name: &str| {
+            let found = source.get(name).map(|it| it.get());
+            let flattened = || self.source.is_none().then(|| self.source_field(name))?;
+            Some(found.or_else(flattened)?.trim_matches('"'))
+        };
+        if let Some(lsn) = text("commit_lsn") {
+            let mut parts = lsn.split(':').map(|it| u64::from_str_radix(it, 16).ok());
+            return Some(LogPlace::new(&[], parts.next()??, parts.next()??));
+        }
+        let (name, number) = text("file")?.rsplit_once('.')?;
+        let (file, offset) = (number.parse().ok()?, text("pos")?.parse().ok()?);
+        Some(LogPlace::new(&[name, text("server_id")?], file, offset))
     }
 
     /// Whether it gives its key a row that the source did not have. `None` if it does not say.

@@ -44,7 +44,7 @@ use self::schema::{Fields, Schemas};
 pub use self::values::NOT_A_DECIMAL;
 use self::values::{Reader, Writer, Written};
 use crate::origins::Step;
-use crate::precedence::SourceTime;
+use crate::precedence::{LogPlace, SourceTime};
 use crate::snapshots::SnapshotEnd;
 
 /// Debezium gives these headers to the deletion and the insertion that make up an update of a key.
@@ -84,6 +84,7 @@ pub struct Change<'a> {
     /// A checksum of its source table's names, if it is dated.
     pub source_table: Option<u32>,
     pub step: Option<Step>,
+    pub log_place: Option<LogPlace>,
     /// Whether it adds a row to its source. `None` if its topic does not tell insertions from updates.
     pub adds_row: Option<bool>,
     /// Whether it has no step, although its source may have deferrable keys.
@@ -188,6 +189,7 @@ impl Changes {
             is_of_snapshot: event.is_of_snapshot(),
             snapshot_end: event.snapshot_end(),
             step,
+            log_place: (source_time.filter(|_| step.is_none())).and_then(|_| event.log_place()),
             adds_row: event.adds_row(),
             may_share_key: step.is_none() && event.may_have_deferrable_keys(),
             ..self
@@ -410,6 +412,7 @@ impl Changes {
             snapshot_end: None,
             source_table: None,
             step: None,
+            log_place: None,
             adds_row: Some(false),
             may_share_key: false,
             old_row: Vec::new(),

@@ -462,7 +462,7 @@ impl Ledger {
             Verdict::Apply
         } else if old.partition == it.partition {
             match it.place == old.place {
-                false if new.step.is_some_and(|it| it.is_outdated(old)) => Verdict::PassOver,
+                false if new.is_outdated(old) => Verdict::PassOver,
                 _ if !new.is_old || it.place > old.place => Verdict::Apply,
                 true if old.effect == Effect::Rejected => Verdict::Apply,
                 true => Verdict::Repeat,

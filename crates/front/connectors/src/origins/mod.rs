@@ -26,7 +26,7 @@ use skewproof_query::{Row, Value};
 
 pub use self::ledger::{Ledger, has_other_writers};
 pub use self::sharing::{Sharer, Sharing, Step};
-use crate::precedence::{SourceTime, Times};
+use crate::precedence::{LogPlace, SourceTime, Times};
 use crate::snapshots::SnapshotEnd;
 
 /// Stands for a key, whatever its size. Stored data depends on how it is made.
@@ -96,6 +96,8 @@ pub struct Origin {
     pub times: Times,
     /// As the event has it, if the table's version column is an LSN.
     pub lsn: Option<u64>,
+    /// It shares that one's column.
+    pub log_place: Option<LogPlace>,
     /// When the [round](crate::merge) that fetched it began, by the gateway's clock. It was written earlier.
     pub round_millis: u64,
     /// The reading that applied it, and how many slots the table had then.
@@ -178,6 +180,17 @@ impl Arrival {
         }
     }
 
+    /// Whether Debezium is surely repeating a state that its key has left, by both of its source's orders.
+    fn is_outdated(&self, old: &Origin) -> bool {
+        if let Some(step) = self.step {
+            return step.is_outdated(old);
+        }
+        let made = |it: &Origin| Some(it.times.source.filter(|it| !it.is_snapshot)?.millis);
+        (self.origin.log_place.zip(old.log_place)).is_some_and(|(new, old)| new.is_before(old))
+            && (made(&self.origin).zip(made(old))).is_some_and(|(new, old)| new < old)
+            && old.effect != Effect::Rejected
+    }
+
     /// Whether it is the deletion of one of several rows that have its key.
     fn leaves_a_row(&self, old: &Origin) -> bool {
         self.origin.effect == Effect::Deletion && self.step.is_some_and(|it| it.leaves_a_row(old))
@@ -222,7 +235,7 @@ impl Origin {
             int(self.times.millis),
             source(false).map_or(Value::Null, |it| int(it.millis)),
             source(true).map_or(Value::Null, |it| int(it.millis)),
-            self.lsn.map_or(Value::Null, int),
+            (self.lsn.or(self.log_place.map(|it| it.0))).map_or(Value::Null, int),
             int(self.round_millis),
             int(self.reading.into()),
             int(self.slots as u64 | (self.later_slots as u64) << 32),
@@ -263,7 +276,8 @@ impl Origin {
                 millis: int(6)?,
                 source: source(7, false).or(source(8, true)),
             },
-            lsn: int(9),
+            lsn: int(9).filter(|it| it.cast_signed() >= 0),
+            log_place: int(9).filter(|it| it.cast_signed() < 0).map(LogPlace),
             round_millis: int(10)?,
             reading: int(11)?.try_into().ok()?,
             slots: int(12)? as u32 as usize,

@@ -190,6 +190,70 @@ fn no_row_goes_back_while_debezium_repeats_itself() {
 }
 
 #[test]
+fn no_row_goes_back_while_debezium_repeats_mysql_or_sql_server() {
+    let binlog = |server: u64, at: u64| {
+        let (file, pos) = (at / 10, 9 + at % 10);
+        format!(
+            r#""connector": "mysql", "server_id": {server}, "file": "b.{file:06}", "pos": {pos}"#
+        )
+    };
+    let commit = |_, at: u64| {
+        let (file, block) = (at / 10, 9 + at % 10);
+        format!(r#""connector": "sqlserver", "commit_lsn": "{file:08x}:{block:08x}:0003""#)
+    };
+    // Each event has its time, its server, its place and its op, and its `n` is its time.
+    let (first, second) = ((3, 1, 19, "c"), (5, 1, 21, "u"));
+    let after = |place: &dyn Fn(u64, u64) -> String, events: &[(u64, u64, u64, &str)], fetch| {
+        let mut cluster = Cluster::new(ORDERED);
+        for &(made, server, at, op) in events {
+            let part = if op == "d" { "before" } else { "after" };
+            let source = format!(r#"{{"ts_ms": {made}, {}}}"#, place(server, at));
+            let row = format!(r#"{{"id": 1, "n": {made}}}"#);
+            cluster.write(
+                0,
+                format!(r#"{{"op": "{op}", "{part}": {row}, "source": {source}}}"#),
+            );
+            if fetch == 1 {
+                cluster.copy_by(fetch);
+            }
+        }
+        cluster.copy_by(fetch);
+        let n = cluster.value(1, "n");
+        cluster.alter("SET (nulls = 'exact')");
+        cluster.copy();
+        assert_eq!(
+            (cluster.value(1, "n"), cluster.rejects),
+            (n.clone(), vec![])
+        );
+        n
+    };
+    let histories: [(&[_], Option<i64>); 5] = [
+        (&[first, second, first], Some(5)),
+        (&[first, (5, 1, 21, "d"), first], None),
+        // A statement that waited for a lock, a log that was reset, and a snapshot.
+        (&[first, second, (4, 1, 22, "u")], Some(4)),
+        (&[first, second, (6, 1, 1, "u")], Some(6)),
+        (&[(5, 1, 21, "r"), (4, 1, 20, "u")], Some(4)),
+    ];
+    for fetch in [1, 9] {
+        for (events, n) in histories {
+            assert_eq!(
+                after(&binlog, events, fetch),
+                n.map(Value::Int),
+                "{events:?}"
+            );
+            assert_eq!(
+                after(&commit, events, fetch),
+                n.map(Value::Int),
+                "{events:?}"
+            );
+        }
+        let failover = [first, second, (4, 2, 1, "u")];
+        assert_eq!(after(&binlog, &failover, fetch), Some(Value::Int(4)));
+    }
+}
+
+#[test]
 fn a_nan_stops_a_table_only_while_its_source_may_have_it() {
     let (nan, mended) = (0, 1);
     for (sent, fetch, proofs) in [
