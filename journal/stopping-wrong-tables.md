@@ -35,7 +35,7 @@ Suspicion stops nothing, because people read these tables during incidents.
 | `DELETE` and then `TRUNCATE`, in three partitions: 6 rounds of 20 | That all earlier deletions are in the truncation's fetch. | It is checked later. The same tester saw an insertion come after its truncation and stay, so the latest truncation is kept among the origins. |
 | Shards that an earlier release copied, of which one takes a snapshot | That every source table has been noted. | The omitted row's own message is read, if the topic has it. |
 
-**What remains.** [`test_known_issues_capture.py`](../tests/known_issues/test_known_issues_capture.py) shows the first five.
+**What remains.** [`test_known_issues_capture.py`](../tests/known_issues/test_known_issues_capture.py) shows most of these.
 
 | Case | Why it is still open |
 |---|---|
@@ -44,9 +44,10 @@ Suspicion stops nothing, because people read these tables during incidents.
 | A snapshot that no change has followed yet | The missing deletions may still be on their way. The rejects warn meanwhile. |
 | Flattened rows without `source.snapshot` | An incremental snapshot, which need not be whole, looks the same. |
 | A column that events lack, as a generated one | A column that only SQL writes looks the same. |
-| Rows go back while Debezium repeats a source without LSNs | [Only PostgreSQL's events](bug-rows-go-back.md) have two orders to confirm each other. Stopping would hit every healthy restart, and nothing can be declared, since any connector may restart. |
+| Rows go back while Debezium repeats itself | [Not all events](bug-rows-go-back.md) have two orders to confirm each other. Stopping would hit every healthy restart, and nothing can be declared, since any connector may restart. |
 | A default of an added column, a time out of range, and what only schemas show | [No event proves these](#what-no-event-proves). |
 | A restored topic that has then trimmed all that was copied | It is the same, byte for byte, as a healthy topic after a long outage. The user cannot vouch at `CREATE` that no restore will come. |
+| A healthy table is stopped when an aborted transaction is trimmed unread | Had it been committed, the brokers would answer just the same, and the table would lack its changes. It takes an outage, or a transaction that stays open past the retention. A running copier passes aborted messages and markers, and was seen not to stop. |
 | A copier restarts between the two changes of a shared key | The replaced row is only in its memory, so the deletion is merely rejected. |
 
 **The tests.** [`proofs.rs`](../crates/front/connectors/src/settling/tests/proofs.rs) has each proof beside the healthy histories that resemble it, and the models assert that they never stop. [`test_wrong_tables.py`](../tests/topics/test_wrong_tables.py) runs on a real cluster. The Rust tests of the shards, the blocking snapshot, the NaN and the order of a truncation were seen to fail without their fixes. For the rest, the tester's scripts failed before and hold now.
@@ -64,6 +65,7 @@ Each of these sources writes the same messages as a healthy one, so the table ca
 | A time in nanoseconds that is out of range | A NULL. |
 | Without schemas, a NULL that the converter turns into the default | That default itself. |
 | Without schemas, a time whose unit changes | Another time. The table has declared the unit, so that declaration has become false. |
+| A topic is made again, and filled without some rows. A snapshot of Debezium's in it was seen to stop the table. | A topic is made again after the table has copied all of it, and its producer only goes on. |
 | An added column whose row's message the topic has dropped | A source that added the column later, and has NULL there. The rejects say so. |
 
 That leaves refusing them at `CREATE`, by a declaration. It was not done. The first is a statement that somebody may run years later, on another system, and the others need settings that are not Debezium's defaults for PostgreSQL or MySQL.
