@@ -21,6 +21,10 @@ def put(op: str, value: int) -> dict[str, object]:
     return {"op": op, "after": {"id": 1, "v": value}, "source": source}
 
 
+def reloading(lsn: int, op: str, part: str) -> dict[str, object]:
+    return {"op": op, part: {"id": 1, "v": 1}, "source": {"connector": "postgresql", "ts_ms": 2, "lsn": lsn}}
+
+
 def flattened(made: int, op: str, key: int) -> dict[str, object]:
     return {"id": key, "v": key, "__op": op, "__source_ts_ms": made}
 
@@ -50,6 +54,11 @@ UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = 
         "version_column = 'v'",
         [{"id": 1, "v": 5}, {"id": 1, "v": 5, "_deleted": True}, {"id": 1, "v": 1}],
         [(1, 1)],
+    ),
+    "a deferrable key that is reloaded and deleted before its truncation comes": (
+        "format = 'debezium', primary_key = 'deferrable'",
+        [event(1, "c", 1, 1), reloading(3, "c", "after"), reloading(4, "d", "before"), reloading(2, "t", "ignored")],
+        [],
     ),
     "a repeat of MySQL's within one second": ("", [put("c", 1), put("u", 2), put("c", 1)], [(1, 2)]),
 }

@@ -140,6 +140,22 @@ def test_only_a_snapshot_that_omits_a_row_stops_a_table(cluster: Cluster, kafka:
     assert [cluster.sql(f"SELECT count(*) FROM {it}") for it in tables] == [[(10,)], [(8,)]]
 
 
+def test_a_table_stops_if_a_set_applies_a_rejected_row_that_a_snapshot_has_left_out(cluster: Cluster, kafka: Kafka) -> None:
+    topic, now = Changes(kafka), int(time.time() * 1000) - 60_000
+    rejected = {"op": "c", "after": {"id": 9, "at": 1}, "source": {"connector": "postgresql", "ts_ms": now, "lsn": 1}}
+    topic.send([(9, rejected), event("c", 8, 1, now)], timestamp=now)
+    topic.send([*snapshot(range(2), now + 1000), event("u", 0, 2, now + 1001)], timestamp=now + 1001)
+    table = topic.table(cluster, f"{COLUMNS}, at TIMESTAMP", EVENTS)
+    await_stop(cluster, table, "snapshot")
+    cluster.sql(f"ALTER TABLE {table} RESUME")
+    cluster.sql(f"DELETE FROM {table} WHERE id = 8")
+    # The copier has noted its check by the time that it copies another change.
+    topic.send([event("u", 0, 3, now + 1002)])
+    cluster.await_rows(f"SELECT v FROM {table} WHERE id = 0", [(3,)])
+    cluster.sql(f"ALTER TABLE {table} SET (epoch = 'at=ms')")
+    await_stop(cluster, table, "snapshot")
+
+
 def test_a_table_whose_keys_were_said_to_be_fixed_stops_if_one_moves(cluster: Cluster, kafka: Kafka) -> None:
     options = "format = 'plain', key_partition = 'fixed'"
     await_stop(cluster, follow_a_topic_that_grew(cluster, kafka, 60_000, options), "a key has moved")

@@ -61,6 +61,7 @@ pub struct Gathering {
     pub hold: Option<Hold>,
     pub snapshot: Awaited,
     pub truncation: Awaited,
+    pub retries: Awaited,
 }
 
 impl Gathering {
@@ -74,6 +75,7 @@ impl Gathering {
             hold: None,
             snapshot: Awaited::default(),
             truncation: Awaited::default(),
+            retries: Awaited::default(),
         }
     }
 

@@ -42,13 +42,14 @@ pub fn find(
         messages[at].proof = Some(TRUNCATED);
     }
     if (messages.iter()).any(|it| it.arrival.as_ref().is_some_and(|it| it.has_nan)) {
-        find_nans(messages);
+        find_nans(messages, ledger.has_own_version());
     }
     find_newcomers_that_left(messages, &mut ledger.displaced, table, shown)
 }
 
-/// No option can have a NaN applied, so its row is wrong unless a later change is.
-fn find_nans(messages: &mut [&mut Message]) {
+/// No option can have a NaN applied, so its row is wrong unless a later change is. Under the source's own
+/// versions, nothing says whether an old message was its key's last.
+fn find_nans(messages: &mut [&mut Message], has_own_version: bool) {
     let mut later = BTreeSet::new();
     for message in messages.iter_mut().rev() {
         let Some(it) = message.arrival.as_deref() else {
@@ -56,7 +57,10 @@ fn find_nans(messages: &mut [&mut Message]) {
         };
         if !message.is_bad() {
             later.extend(it.hash());
-        } else if it.has_nan && it.hash().is_some_and(|it| !later.contains(&it)) {
+        } else if it.has_nan
+            && !(it.is_old && has_own_version)
+            && it.hash().is_some_and(|it| !later.contains(&it))
+        {
             message.proof = Some(SOURCE_HAS_NAN);
         }
     }

@@ -219,11 +219,14 @@ impl Shown for TableReads<'_> {
             compare("source_millis", Comparison::Equal, cutoff.made)?,
             is_below("last_lsn", cutoff.lsn.unwrap_or(0))?,
         ];
-        let is_made_before = vec![
+        let mut is_made_before = vec![
             is_below("source_millis", cutoff.made)?,
             is_below("snapshot_millis", cutoff.made)?,
             call(Operator::And, is_just_before),
         ];
+        if cutoff.includes_spared {
+            is_made_before.push(has(Effect::SparedPut)?);
+        }
         let mut conditions = vec![
             call(
                 Operator::Or,
@@ -232,6 +235,13 @@ impl Shown for TableReads<'_> {
             call(Operator::Or, is_made_before),
         ];
         conditions.extend(cutoff.sent.map(|it| is_below("millis", it)).transpose()?);
+        if cutoff.is_retried {
+            conditions.push(compare(
+                "reading",
+                Comparison::Greater,
+                Origin::RETRIED - 1,
+            )?);
+        }
         let found = self.reads.select(&Selection {
             filter: Some(call(Operator::And, conditions)),
             limit: Some(most),

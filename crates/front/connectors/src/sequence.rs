@@ -73,11 +73,10 @@ impl Sequence {
                 let key = self.changes.key_of_bad(fetched.raw());
                 let mut arrival = self.arrival(place, fetched, key);
                 arrival.truncates = why == TRUNCATED && !arrival.is_old;
-                arrival.has_nan = why.ends_with(NOT_A_DECIMAL) && !arrival.is_old;
-                if arrival.truncates || arrival.has_nan {
-                    (arrival.origin.times.source, arrival.step) =
-                        Changes::place_of_bad(fetched.raw());
-                }
+                arrival.has_nan = why.ends_with(NOT_A_DECIMAL);
+                let (made, step) = Changes::place_of_bad(fetched.raw());
+                arrival.origin.times.source = made;
+                arrival.step = step.filter(|_| arrival.truncates || arrival.has_nan);
                 let mut message = Message::bad(place, fetched.millis, why);
                 message.arrival = Some(Box::new(arrival));
                 message
@@ -153,6 +152,7 @@ impl Sequence {
                 round_millis: fetched.round_millis,
                 reading: self.changes.topic().rereads,
                 slots,
+                retried_in: 0,
                 later_slots: 0,
                 sharing: Sharing::default(),
             },

@@ -10,6 +10,7 @@
 //! A table with a version column of its source's own has no origins to check.
 //!
 //! A truncation is checked in the same way, since the changes before it may come later in other partitions.
+//! After an `ALTER`, both are checked again for the rows of changes that had been rejected until then.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -69,6 +70,10 @@ pub struct Cutoff {
     pub lsn: Option<u64>,
     /// Present if their messages must also be dated before it.
     pub sent: Option<u64>,
+    /// Whether only those count that a later reading has been the first to apply.
+    pub is_retried: bool,
+    /// Whether a row that a deletion has spared counts too, whenever it was made.
+    pub includes_spared: bool,
 }
 
 impl Cutoff {
@@ -77,6 +82,8 @@ impl Cutoff {
             made: began,
             lsn: None,
             sent: Some(began),
+            is_retried: false,
+            includes_spared: false,
         }
     }
 
@@ -86,7 +93,16 @@ impl Cutoff {
             made: truncation.times.source?.millis,
             lsn: truncation.sharing.lsn,
             sent: None,
+            is_retried: false,
+            includes_spared: false,
         })
+    }
+
+    pub fn retried(self) -> Self {
+        Self {
+            is_retried: true,
+            ..self
+        }
     }
 }
 

@@ -82,15 +82,20 @@ impl<'a> Event<'a> {
         }
     }
 
-    /// With no more than where it was made, which is all that a truncation's event says.
-    pub fn without_row(value: &Object<'a>) -> Self {
-        Self {
-            op: Op::Delete,
+    /// With no more than where it was made, and whether for a snapshot. `None` if it does not say that.
+    pub fn without_row(value: Object<'a>) -> Option<Self> {
+        let is_flattened = value.contains_key(FLATTENED_OP);
+        let op = match op_in(&value, if is_flattened { FLATTENED_OP } else { "op" }) {
+            Ok(op) if op? == Op::Read => Op::Read,
+            _ => Op::Delete,
+        };
+        Some(Self {
+            op,
             writer: Writer::Debezium,
-            row: Object::new(),
             before: None,
-            source: value.get("source").copied(),
-        }
+            source: value.get("source").copied().filter(|_| !is_flattened),
+            row: if is_flattened { value } else { Object::new() },
+        })
     }
 
     /// The row that a value has in this format, whether or not the value is sound.

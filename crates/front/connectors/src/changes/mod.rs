@@ -201,7 +201,7 @@ impl Changes {
     /// When the source made the change that a bad message tells of, and its step.
     pub fn place_of_bad(raw: Raw) -> (Option<SourceTime>, Option<Step>) {
         let value = raw.value.and_then(|it| envelopes::unwrap(it, &[]).ok()?);
-        let event = value.map(|it| Event::without_row(&it.fields));
+        let event = value.and_then(|it| Event::without_row(it.fields));
         event.map_or((None, None), |it| (it.source_time(), it.step()))
     }
 

@@ -42,8 +42,10 @@ impl Copier {
         };
         // Each copier that starts does this again. The id is that of any earlier proof by the same message.
         if let Some(it) = ledger.truncation().filter(|it| it.topic == topic.id as u64)
-            && let Some(cutoff) = Cutoff::of_truncation(&it)
-            && gathering.truncation.is_due(cutoff.made, now, ends, &saved)
+            && let Some(cutoff) = ledger.truncated()
+            && gathering
+                .truncation
+                .is_due(it.revision as u64, now, ends, &saved)
             && older_row(cutoff, &shown)?.is_some()
         {
             let id = proof_id(
@@ -52,6 +54,31 @@ impl Copier {
                 TRUNCATED,
             );
             self.distrust([(id, TRUNCATED.into())])?;
+        }
+        if self.topic.rereads > 0 && gathering.retries.is_due(0, now, ends, &saved) {
+            let truncation = ledger.truncation().filter(|it| it.topic == topic.id as u64);
+            let cutoffs = [
+                (
+                    truncation.and_then(|it| Cutoff::of_truncation(&it)),
+                    TRUNCATED,
+                ),
+                (
+                    ledger.checked_snapshot().map(Cutoff::of_snapshot),
+                    OMITS_ROWS,
+                ),
+            ];
+            for (cutoff, why) in cutoffs {
+                if let Some(cutoff) = cutoff
+                    && let Some(row) = older_row(cutoff.retried(), &shown)?
+                {
+                    let id = proof_id(
+                        topic.id,
+                        [u64::MAX - u64::from(row.retried_in), cutoff.made],
+                        why,
+                    );
+                    self.distrust([(id, why.into())])?;
+                }
+            }
         }
         let is_due = |it: &u64| gathering.snapshot.is_due(*it, now, ends, &saved);
         let Some(began) = ledger.unchecked_snapshot().filter(is_due) else {

@@ -7,14 +7,15 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use skewproof_input::{Producer, Progress};
-use skewproof_query::{Row, Stream, Table, Topic};
+use skewproof_query::{Keys, Row, Stream, Table, Topic};
 
 use super::past::Past;
-use super::{Arrival, Effect, KeyHash, Origin, Step, versioned};
+use super::{Arrival, Effect, KeyHash, Origin, versioned};
 use crate::changes::{ANOTHER_ROW, Doubts};
 use crate::filling::Filling;
 use crate::message::Message;
 use crate::proofs::Displaced;
+use crate::snapshots::Cutoff;
 
 /// So many origins are kept in memory. A copier need not wait until a read shows those.
 const MOST_KNOWN: usize = 1 << 17;
@@ -68,6 +69,7 @@ pub struct Ledger {
     is_ordered: bool,
     may_keys_move: bool,
     has_ordered_timestamps: bool,
+    has_immediate_key: bool,
     has_all_origins: bool,
     /// Whether the table had had no other writer when this copier started.
     is_sole_writer: bool,
@@ -106,6 +108,7 @@ impl Ledger {
             is_ordered: table.table.as_ref().is_some_and(Table::is_ordered),
             may_keys_move: !topic.spelling.has_fixed_keys,
             has_ordered_timestamps: topic.spelling.facts.has_ordered_timestamps,
+            has_immediate_key: topic.spelling.facts.keys == Some(Keys::Immediate),
             has_all_origins: topic.has_all_origins,
             is_sole_writer: !has_other_writers(saved),
             has_clear_names: table.name_with_two_meanings().is_none(),
@@ -130,6 +133,11 @@ impl Ledger {
         self.has_all_origins
     }
 
+    /// When the latest snapshot began, if the table has been compared with it.
+    pub fn checked_snapshot(&self) -> Option<u64> {
+        self.past.checked_snapshot()
+    }
+
     /// When the [snapshot](crate::snapshots) began that the table has yet to be compared with.
     pub fn unchecked_snapshot(&self) -> Option<u64> {
         (self.past.unchecked_snapshot()).filter(|_| !self.has_own_version)
@@ -140,26 +148,29 @@ impl Ledger {
         self.past.only_source()
     }
 
-    /// The origin of the source's latest dated truncation, once it has [learned](Self::learn) that. Its revision is
-    /// its time.
+    /// The origin of the source's latest dated truncation, once it has [learned](Self::learn) that.
     pub fn truncation(&self) -> Option<Origin> {
         *self.known.get(&self.truncation_key)?
     }
 
-    /// The same if this message is a later one.
-    fn as_truncation(&self, new: &Arrival) -> Option<Origin> {
-        let made = new
-            .origin
-            .times
-            .source
-            .filter(|_| new.truncates && !self.has_own_version)?;
-        let mut it = new.origin;
-        (it.effect, it.revision) = (Effect::Rejected, made.millis.cast_signed());
-        it.sharing.lsn = new.step.map(|it| it.lsn);
-        Some(it).filter(|it| {
-            self.truncation()
-                .is_none_or(|old| old.revision < it.revision)
+    /// The rows that its latest truncation should have removed. If that came late, an immediate key may have been
+    /// taken for a shared one, and a row spared.
+    pub fn truncated(&self) -> Option<Cutoff> {
+        let cutoff = Cutoff::of_truncation(&self.truncation()?)?;
+        Some(Cutoff {
+            includes_spared: self.has_immediate_key,
+            ..cutoff
         })
+    }
+
+    /// The origin of this message if it is a truncation, and later than `old`.
+    fn as_truncation(&self, new: &Arrival, old: Option<Origin>) -> Option<Origin> {
+        let made = (new.origin.times.source).filter(|_| new.truncates && !self.has_own_version)?;
+        let mut it = new.origin;
+        (it.effect, it.sharing.lsn) = (Effect::Rejected, new.step.map(|it| it.lsn));
+        it.revision = (made.millis.cast_signed()).max(old.map_or(0, |it| it.revision + 1));
+        old.is_none_or(|old| old.moment() < it.moment())
+            .then_some(it)
     }
 
     /// Returns the notes which say that the snapshot has been compared.
@@ -237,13 +248,18 @@ impl Ledger {
             let Some(mut new) = message.arrival.take() else {
                 continue;
             };
-            truncation = self.as_truncation(&new).or(truncation);
+            truncation = self.as_truncation(&new, truncation).or(truncation);
             message.is_listed = !new.is_old || new.is_redeclared;
             if let Some(key) = new.hash() {
                 let recalled = || self.recalled.get(&key).filter(|_| !new.is_old).copied();
                 let old = (expected.get(&key).copied()).or_else(|| *self.known.get(&key)?);
                 let recalled = recalled().filter(|_| old.is_none());
                 let old = old.or(recalled);
+                // A newcomer shares its key with no row that has been truncated.
+                let is_gone = |old: Origin| truncation.is_some_and(|it| old.moment() < it.moment());
+                if let Some(step) = new.step.as_mut().filter(|_| old.is_some_and(is_gone)) {
+                    step.adds_row = false;
+                }
                 self.suspect_sharing(message, &mut new, old.as_ref(), recalled);
                 let (verdict, notice) = match self.verdict(&new, old.as_ref(), now_millis) {
                     (Verdict::Apply, _) if self.is_truncated(&new, truncation) => {
@@ -286,14 +302,16 @@ impl Ledger {
         needs_sole_writer
     }
 
-    /// Whether it puts a row that a truncation has removed, by both of PostgreSQL's orders. It may be in a slower
-    /// partition, or be a repeat.
+    /// Whether it puts a row that a truncation has removed, by both of PostgreSQL's orders or by its partition's.
+    /// It may be in a slower partition, be a repeat, or have been rejected at first.
     fn is_truncated(&self, new: &Arrival, truncation: Option<Origin>) -> bool {
-        let is_older = |(step, it): (Step, Origin)| {
-            step.millis.cast_signed() <= it.revision && Some(step.lsn) < it.sharing.lsn
+        let is_older = |it: Origin| {
+            let (millis, lsn) = it.moment();
+            (new.step).is_some_and(|step| Some(step.millis) <= millis && Some(step.lsn) < lsn)
+                || (new.is_old && it.is_in_partition_of(&new.origin) && new.origin.place < it.place)
         };
         new.origin.effect == Effect::Put
-            && new.step.zip(truncation).is_some_and(is_older)
+            && truncation.is_some_and(is_older)
             && self
                 .only_source()
                 .is_none_or(|it| new.source_table == Some(it))
@@ -533,7 +551,7 @@ impl Ledger {
         let mut it = new.origin;
         let Some(key) = new.hash() else {
             (it.effect, it.revision) = (Effect::Rejected, 0);
-            let truncation = self.as_truncation(new);
+            let truncation = self.as_truncation(new, self.truncation());
             (self.known).extend(truncation.map(|it| (self.truncation_key, Some(it))));
             return [
                 (!new.is_old).then(|| it.to_row(it.mark())),
@@ -561,10 +579,12 @@ impl Ledger {
     fn record_ordered(&mut self, new: &Arrival, key: KeyHash, is_applied: bool) -> Option<Row> {
         let old = self.known.get(&key).copied().flatten();
         let is_deletion = new.origin.effect == Effect::Deletion;
+        let is_repeat = old.is_some_and(|it| it.has_row() && it.is_of(&new.origin));
         let mut it = new.applied_to(old.as_ref());
         match (is_applied, old) {
             // The rest of this reading may take longer than a deletion is remembered.
             (true, _) if is_deletion && new.is_old => it.effect = Effect::KeptDeletion,
+            (true, _) if new.is_old && !is_repeat => it.retried_in = it.reading,
             (true, _) => {}
             (false, Some(old)) if new.is_spared && old.has_row() => it = new.spared(&old),
             // An earlier release copied the row that stays.

@@ -103,6 +103,8 @@ pub struct Origin {
     /// The reading that applied it, and how many slots the table had then.
     pub reading: u16,
     pub slots: usize,
+    /// The reading that first applied it, if an earlier one had rejected it, or 0. It shares `reading`'s column.
+    pub retried_in: u16,
     /// How many of those have been added since it was first applied. It shares their column, above 32 bits.
     pub later_slots: usize,
     pub sharing: Sharing,
@@ -128,7 +130,7 @@ pub struct Arrival {
     pub source_table: Option<u32>,
     /// Whether it is new, and says that the source was truncated.
     pub truncates: bool,
-    /// Whether it is new, and is rejected for a decimal that is NaN or infinite.
+    /// Whether it is rejected for a decimal that is NaN or infinite.
     pub has_nan: bool,
     pub step: Option<Step>,
     /// Present if it is counted as one of several rows that have its key.
@@ -219,6 +221,8 @@ impl Arrival {
 impl Origin {
     /// How many of a record's columns come between the key and `_deleted`.
     pub const WIDTH: usize = 15;
+    /// The least value in the column `reading` of one that has been [retried](Self::retried_in).
+    pub const RETRIED: u64 = 1 << 16;
 
     /// A record of the origins.
     fn to_row(self, key: KeyHash) -> Row {
@@ -237,7 +241,7 @@ impl Origin {
             source(true).map_or(Value::Null, |it| int(it.millis)),
             (self.lsn.or(self.log_place.map(|it| it.0))).map_or(Value::Null, int),
             int(self.round_millis),
-            int(self.reading.into()),
+            int(u64::from(self.reading) + u64::from(self.retried_in) * Self::RETRIED),
             int(self.slots as u64 | (self.later_slots as u64) << 32),
             self.sharing.lsn.map_or(Value::Null, int),
             self.sharing.others.map_or(Value::Null, int),
@@ -279,7 +283,8 @@ impl Origin {
             lsn: int(9).filter(|it| it.cast_signed() >= 0),
             log_place: int(9).filter(|it| it.cast_signed() < 0).map(LogPlace),
             round_millis: int(10)?,
-            reading: int(11)?.try_into().ok()?,
+            reading: int(11)? as u16,
+            retried_in: (int(11)? / Self::RETRIED).try_into().ok()?,
             slots: int(12)? as u32 as usize,
             later_slots: (int(12)? >> 32) as usize,
             sharing: Sharing {
@@ -296,6 +301,11 @@ impl Origin {
             sharing: Sharing::default(),
             ..self
         }
+    }
+
+    /// When its source made it, with its LSN.
+    fn moment(&self) -> (Option<u64>, Option<u64>) {
+        (self.times.source.map(|it| it.millis), self.sharing.lsn)
     }
 
     pub fn has_row(&self) -> bool {
@@ -338,6 +348,7 @@ impl Origin {
             self.times = self.times.greatest(old.times);
             self.lsn = self.lsn.or(old.lsn);
             if old.is_of(&self) {
+                self.retried_in = old.retried_in;
                 self.later_slots = old.later_slots + self.slots.saturating_sub(old.slots);
             }
             if old.is_of(&self) && (old.effect, self.effect) == (Effect::SparedPut, Effect::Put) {

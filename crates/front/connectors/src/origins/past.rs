@@ -73,7 +73,10 @@ impl Past {
             (None, Some(made)) if !made.is_snapshot && made.millis >= self.began => {
                 self.raise(TopicNote::SnapshotFollowed, it.partition, self.began);
             }
-            _ if !is_applied => self.settle_snapshots(it.partition, it.times.millis),
+            (None, Some(made)) if !made.is_snapshot => {}
+            _ if !is_applied => {
+                self.settle_snapshots(it.partition, it.times.millis.saturating_add(1))
+            }
             (Some(SnapshotEnd::First), Some(made)) => {
                 let began = made.millis.min(it.times.millis);
                 self.raise(TopicNote::SnapshotBegan, it.partition, began);
@@ -101,6 +104,15 @@ impl Past {
             && has_reached(TopicNote::SnapshotFollowed)
             && !has_reached(TopicNote::SnapshotsSettled);
         (is_due && self.began > 0 && self.only_source().is_some()).then_some(self.began)
+    }
+
+    /// The same if it has been compared. A rejected row of it would have settled it at a later time.
+    pub fn checked_snapshot(&self) -> Option<u64> {
+        let latest = |note| self.all(note).map(|it| it.1).max();
+        let is_checked = latest(TopicNote::SnapshotsSettled) == Some(self.began)
+            && latest(TopicNote::SnapshotEnded) >= Some(self.began)
+            && latest(TopicNote::SnapshotFollowed) >= Some(self.began);
+        (is_checked && self.only_source().is_some()).then_some(self.began)
     }
 
     pub fn only_source(&self) -> Option<u32> {

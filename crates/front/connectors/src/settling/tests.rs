@@ -399,7 +399,9 @@ impl Shown for Cluster {
             let has_lower_lsn = it.sharing.lsn.is_some() && it.sharing.lsn < cutoff.lsn;
             let made = it.times.source.map(|it| it.millis);
             it.has_row()
-                && made.is_some_and(|it| it < cutoff.made || (it == cutoff.made && has_lower_lsn))
+                && (made.is_some_and(|it| it < cutoff.made || (it == cutoff.made && has_lower_lsn))
+                    || (cutoff.includes_spared && it.effect == Effect::SparedPut))
+                && (it.retried_in > 0 || !cutoff.is_retried)
                 && cutoff.sent.is_none_or(|sent| it.times.millis < sent)
         };
         let found = self.origins.iter().filter(|it| is_older(it.1));

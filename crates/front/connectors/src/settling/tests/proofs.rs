@@ -314,3 +314,118 @@ fn a_truncation_is_judged_by_the_sources_order_whichever_partition_comes_first()
         }
     }
 }
+
+#[test]
+fn a_reload_shares_no_key_with_the_rows_from_before_it() {
+    let (old, truncation) = ((1, 1, "c", 1, 1), (2, 2, "t", 0, 0));
+    let (again, deletion) = ((2, 3, "c", 1, 2), (2, 4, "d", 1, 2));
+    // In another partition, the truncation can come last.
+    let histories = [
+        ([old, truncation, again, deletion], false),
+        ([old, again, deletion, truncation], true),
+    ];
+    for (events, is_wrong) in histories {
+        for fetch in [1, 9] {
+            let mut cluster = after(", primary_key = 'immediate'", &events, fetch);
+            assert_eq!(cluster.value(1, "id").is_some(), is_wrong);
+            let mut copier = cluster.start_copier();
+            cluster.fetch(&mut copier, 1);
+            let found = older_row(copier.ledger.truncated().unwrap(), &cluster).unwrap();
+            assert_eq!(found.is_some(), is_wrong);
+        }
+    }
+}
+
+#[test]
+fn the_later_of_one_transactions_truncations_counts() {
+    let events = [
+        (1, 1, "t", 0, 0),
+        (1, 2, "c", 1, 1),
+        (1, 3, "t", 0, 0),
+        (1, 1, "t", 0, 0),
+    ];
+    for fetch in [1, 9] {
+        let mut cluster = after(ORDERED, &events, fetch);
+        let mut copier = cluster.start_copier();
+        cluster.fetch(&mut copier, 1);
+        let cutoff = Cutoff::of_truncation(&copier.ledger.truncation().unwrap());
+        assert!(older_row(cutoff.unwrap(), &cluster).unwrap().is_some());
+    }
+}
+
+/// Writes an event of one key, whose time needs `epoch` unless it is null.
+fn send_time(cluster: &mut Cluster, (op, mark): (&str, &str), id: i64, at: &str) {
+    cluster.now += 1;
+    let source = format!(r#"{{"ts_ms": {}, "snapshot": "{mark}"}}"#, cluster.now);
+    let row = format!(r#"{{"id": {id}, "at": {at}}}"#);
+    cluster.write(
+        0,
+        format!(r#"{{"op": "{op}", "after": {row}, "source": {source}}}"#),
+    );
+}
+
+#[test]
+fn a_rejected_row_is_not_applied_after_a_truncation() {
+    let mut cluster = Cluster::new(ORDERED);
+    send_time(&mut cluster, ("r", "last"), 1, "1");
+    let made = cluster.now;
+    cluster.write(
+        0,
+        format!(r#"{{"op": "t", "source": {{"ts_ms": {made}}}}}"#),
+    );
+    send_time(&mut cluster, ("c", "false"), 2, "1");
+    cluster.copy();
+    cluster.alter("SET (epoch = 'at=ms')");
+    cluster.copy();
+    assert_eq!(
+        [1, 2].map(|id| cluster.value(id, "id").is_some()),
+        [false, true]
+    );
+}
+
+#[test]
+fn only_a_rejected_row_of_its_own_keeps_a_snapshot_from_being_checked() {
+    for (rejected, is_checked) in [(("u", "false"), true), (("r", "true"), false)] {
+        let mut cluster = Cluster::new(ORDERED);
+        send_time(&mut cluster, ("r", "first"), 1, "null");
+        send_time(&mut cluster, ("r", "last"), 2, "null");
+        send_time(&mut cluster, rejected, 3, "1");
+        send_time(&mut cluster, ("u", "false"), 1, "null");
+        cluster.copy();
+        let ledger = cluster.start_copier().ledger;
+        assert_eq!(ledger.unchecked_snapshot().is_some(), is_checked);
+        assert_eq!(ledger.checked_snapshot(), None);
+    }
+}
+
+#[test]
+fn a_row_counts_as_retried_only_if_its_change_had_been_rejected() {
+    for (at, is_retried) in [("1", true), ("null", false)] {
+        let mut cluster = Cluster::new(ORDERED);
+        send_time(&mut cluster, ("c", "false"), 1, at);
+        cluster.copy();
+        for action in ["SET (epoch = 'at=ms')", "SET (nulls = 'exact')"] {
+            cluster.alter(action);
+            cluster.copy();
+            let found = older_row(Cutoff::of_snapshot(cluster.now + 1).retried(), &cluster);
+            assert_eq!(
+                found.unwrap().map(|it| it.retried_in),
+                is_retried.then_some(1)
+            );
+        }
+    }
+}
+
+#[test]
+fn a_nan_that_only_a_second_reading_meets_stops_a_table_unless_it_has_been_mended() {
+    for (prices, proofs) in [(["1.5", "NAN"], 1), (["NAN", "1.5"], 0)] {
+        let mut cluster = Cluster::new(", decimals = 'digits'");
+        for price in prices {
+            cluster.send(0, "u", &format!(r#""id": 1, "price": "{price}""#));
+        }
+        cluster.copy();
+        cluster.alter("ADD price NUMERIC");
+        cluster.copy_by(1);
+        assert_eq!(cluster.proofs.len(), proofs, "{prices:?}");
+    }
+}
