@@ -145,5 +145,6 @@ def test_a_topic_made_again_is_read_from_its_start(own_cluster, kafka):
     own_cluster.start()
     own_cluster.await_rows(COUNTS, once_each(range(70)))
     topic.admin.create_partitions([NewPartitions(topic.name, 2)])[topic.name].result()
-    topic.write([70], partition=1, producer=topic.new_producer())
+    eventually(lambda: len(topic.producer.list_topics(topic.name).topics[topic.name].partitions) == 2)
+    topic.write([70], partition=1)
     own_cluster.await_rows(COUNTS, once_each(range(71)))
