@@ -21,10 +21,6 @@ def put(op: str, value: int) -> dict[str, object]:
     return {"op": op, "after": {"id": 1, "v": value}, "source": source}
 
 
-def reloading(lsn: int, op: str, part: str) -> dict[str, object]:
-    return {"op": op, part: {"id": 1, "v": 1}, "source": {"connector": "postgresql", "ts_ms": 2, "lsn": lsn}}
-
-
 def flattened(made: int, op: str, key: int) -> dict[str, object]:
     return {"id": key, "v": key, "__op": op, "__source_ts_ms": made}
 
@@ -54,11 +50,6 @@ UNSAID: dict[str, tuple[str, list[dict[str, object]], list[tuple[int, int]]]] = 
         "version_column = 'v'",
         [{"id": 1, "v": 5}, {"id": 1, "v": 5, "_deleted": True}, {"id": 1, "v": 1}],
         [(1, 1)],
-    ),
-    "a deferrable key that is reloaded and deleted before its truncation comes": (
-        "format = 'debezium', primary_key = 'deferrable'",
-        [event(1, "c", 1, 1), reloading(3, "c", "after"), reloading(4, "d", "before"), reloading(2, "t", "ignored")],
-        [],
     ),
     "a repeat of MySQL's within one second": ("", [put("c", 1), put("u", 2), put("c", 1)], [(1, 2)]),
 }
@@ -123,6 +114,20 @@ def test_a_deletion_that_is_trimmed_with_its_row_is_not_missed(tmp_path: Path, k
         cluster.start()
         topic.await_copied(cluster, table)
         should_be_unless_stopped(cluster, table, [(2, 2)])
+
+
+@known_wrong("the row from before the truncation is counted as one that shares its key")
+def test_a_deferrable_key_is_deleted_after_a_reload_whose_truncation_comes_last(cluster: Cluster, kafka: Kafka) -> None:
+    def change(made: int, lsn: int, op: str) -> tuple[object, object]:
+        row = {"c": {"after": {"id": 1, "v": 1}}, "d": {"before": {"id": 1, "v": 1}}, "t": {}}[op]
+        return None, {"op": op, "source": {"connector": "postgresql", "ts_ms": made, "lsn": lsn}, **row}
+
+    topic = Changes(kafka, partitions=2)
+    table = topic.table(cluster, "id INT PRIMARY KEY, v INT", "format = 'debezium', primary_key = 'deferrable'")
+    for partition, changes in (1, [change(1, 1, "c"), change(2, 3, "c"), change(2, 4, "d")]), (0, [change(2, 2, "t")]):
+        topic.send(changes, partition)
+        topic.await_copied(cluster, table)
+    should_be_unless_stopped(cluster, table, [])
 
 
 def should_be_read(cluster: Cluster, table: str) -> None:
