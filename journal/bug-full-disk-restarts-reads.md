@@ -10,4 +10,4 @@
 
 **The cost.** The cell's next version waits for such a read's step, and so for the store.
 
-**The test.** `beside_a_full_disk_a_computation_pauses_for_the_store_unless_that_is_silent`, in [`waiting.rs`](../crates/cluster/transfer/src/shelf/waiting.rs).
+**The test.** `beside_a_full_disk_a_computation_pauses_for_the_store_unless_that_is_silent`, in [`waiting.rs`](../crates/cluster/transfer/src/shelf/waiting.rs). It was seen to fail without the pause.
