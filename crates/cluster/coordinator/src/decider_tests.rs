@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use skewproof_control::{
     Change, Checkpoint, CheckpointChange, ControlState, Decision, Entry, Member, Node, Position,
-    Role, Rules, STORED, ViewCheckpoint, ViewId, timing,
+    Role, Rules, STORED, Subject, ViewCheckpoint, ViewId, timing,
 };
 use skewproof_hypercube::{StoredCell, StoredRows};
 use skewproof_join::join_graph;
@@ -412,6 +412,43 @@ fn large_recoveries_take_turns_on_a_worker_but_critical_and_small_ones_do_not_wa
     lead(&mut decider, &mut state, 2, true);
     let layout = &state.layout;
     assert!((layout.views.values()).all(|it| it.serving().is_some_and(|it| layout.is_whole(it))));
+}
+
+#[test]
+fn a_recovery_is_given_up_if_its_cell_lacks_a_segment_after_its_source_has_ended() {
+    let (mut state, mut decider) = with_live_view(1);
+    let view = state.catalog.view("v").expect("it is defined").id;
+    save(&mut state, view);
+    (0..2).for_each(|_| lead(&mut decider, &mut state, 2, false));
+    let (_, build) = state.layout.builds().next().expect("it recovers");
+    let (grid, cell) = (build.grid.id, build.grid.cells[0]);
+    let subject = Subject::View(view);
+    let worker = state.layout.workers[&cell.worker].node.clone();
+    let mut report = report(&state, ViewId::MAX);
+    report.member = Some(cell.worker);
+    report.sources = vec![SourceReport {
+        grid: SourceReport::ATTACHED,
+        source: cell.id as usize,
+        outcome: Outcome::Damaged {
+            subject,
+            checkpoint: 0,
+            why: "it is damaged".into(),
+        },
+    }];
+    for _ in 0..100 {
+        decider.liveness.now += STEP;
+        decider.adopt(Arc::new(state.clone()));
+        decider.liveness.hear(Heartbeat {
+            node: worker.clone(),
+            beat: 0,
+            usage: Usage::default(),
+            report: report.clone(),
+        });
+        if let Some(entry) = decider.decide(decider.liveness.now.as_micros() as i64, true) {
+            append(&mut state, entry);
+        }
+    }
+    assert!(!state.layout.is_building(grid) && state.checkpoints.has_misread(subject));
 }
 
 #[test]

@@ -55,6 +55,9 @@ pub fn conclude(
     {
         return vec![abort("their workers have been heard again")];
     }
+    if let Some((why, notes)) = super::uncopied::damage_in(state, liveness, build) {
+        return notes.into_iter().chain([abort(why)]).collect();
+    }
     let is_moving = matches!(deployment.lifecycle, Lifecycle::Migrating(_));
     let (mut total, mut takeovers) = (Some(0), Vec::new());
     for (index, source) in build.sources.iter().enumerate() {

@@ -2,7 +2,7 @@
 //!
 //! Such a cell can neither go on nor be exported. Its worker's disk is not to blame.
 
-use skewproof_control::{Change, CheckpointChange, ControlState, Deployment, Subject};
+use skewproof_control::{Build, Change, CheckpointChange, ControlState, Deployment, Subject};
 use skewproof_net::{Outcome, SourceReport};
 
 use crate::detecting::liveness::Liveness;
@@ -40,6 +40,35 @@ pub fn change(state: &ControlState, liveness: &Liveness) -> Option<Change> {
                 }
                 _ => None,
             }
+        })
+    })
+}
+
+/// If a new cell of `build` lacks a damaged segment: why, and the notes for the checkpoints that have that segment.
+/// The cell's source may have ended well before, but the cell would never catch up.
+pub(super) fn damage_in<'a>(
+    state: &ControlState,
+    liveness: &'a Liveness,
+    build: &Build,
+) -> Option<(&'a str, Vec<Change>)> {
+    let mut cells = build.grid.copies().filter(|(_, it)| build.is_new(it));
+    cells.find_map(|(_, cell)| {
+        let node = &state.layout.workers.get(&cell.worker)?.node;
+        let reports = liveness.sources_of(node, SourceReport::ATTACHED).iter();
+        let mut own = reports.filter(|it| it.source as u64 == cell.id);
+        own.find_map(|report| {
+            let Outcome::Damaged {
+                subject,
+                checkpoint: since,
+                why,
+            } = &report.outcome
+            else {
+                return None;
+            };
+            let versions = state.checkpoints.of(*subject).map(|it| it.version);
+            let note = |it| CheckpointChange::Unreadable(*subject, it, why.clone());
+            let notes = versions.filter(|it| it >= since).map(note);
+            Some((&**why, notes.map(Change::Checkpoints).collect()))
         })
     })
 }
