@@ -17,6 +17,9 @@ A worker's ten seconds for freezing now start after such a version.
 [Other joins of two sources](../crates/engine/join/src/cold/borrowed.rs) now search copies of the frozen blocks. In the tester's script the
 worker then stayed under 240 MB.
 
+**Searches of three or more sources** were cured later. The source with the most frozen partners is borrowed from, and the others thaw as usual, again after each relief.
+`so_does_one_in_a_search_of_three_sources` was seen to fail without that. Leaving out either thaw of the others fails the random histories, or the test of changes that follow a debt.
+
 **The tests.** `an_event_of_a_key_with_many_frozen_rows_thaws_only_a_few_at_a_time` in [`frozen.rs`](../crates/engine/join/tests/model/frozen.rs).
 The model's random histories now also run with steps of as little as one row.
 
@@ -25,5 +28,8 @@ version does not spare the rows that were written lately. The effect on throughp
 
 ## What remains
 
-- A join of three or more sources that is no star, and a key's own row that leaves a range, still thaw all their partners at once.
+- A key's own row that leaves a range still thaws all its partners at once. `so_does_one_that_leaves_a_range` is the expected failure.
+  Allowing debts during an expiry cured that test and passed the random histories with ranges. It was not kept, since relief would then freeze rows that are due, in the middle of the main job's steps,
+  and neither that cost nor prepared steps were checked.
+- If two sources of one search both have very many frozen rows under a key, the smaller thaws whole.
 - A cell that kept its rows through a resync compared them all in memory. [That has since been bounded](bug-resync-holds-a-table.md).

@@ -214,8 +214,8 @@ impl Cell {
             if self.is_attaching {
                 continue;
             }
-            if self.cold.is_some() && owed.is_none() {
-                owed = self.thaw_or_owe(number, rows);
+            if self.cold.is_some() {
+                self.thaw_or_owe(number, rows, &mut owed);
             }
             if let Some(owed) = &mut owed {
                 owed.add((&self.tables[table], rows), change, None);

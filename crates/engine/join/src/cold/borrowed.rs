@@ -1,6 +1,6 @@
-//! Settles what is [owed](super::fan_out) to frozen rows, in a node of two sources that is no star.
+//! Settles what is [owed](super::fan_out) to frozen rows, in a node that is no star.
 //!
-//! The other source's rows stay frozen. Each part of them is copied to a table of its own, which stands in
+//! The lender's rows stay frozen, and any other source's thaw as usual. Each part of the former is copied to a table of its own, which stands in
 //! for that source's hot table while the change is joined. So the search meets those rows and no others.
 
 use std::collections::BTreeMap;
@@ -20,7 +20,8 @@ impl Cell {
     /// [`Cell::settle`] for a debt of such a node, and those `above` it.
     pub(super) fn settle_by_borrowing(&mut self, owed: &Owed, above: &[Owed]) {
         let program = Arc::clone(&self.program);
-        let (node, other) = (&program.nodes[owed.node], 1 - owed.source);
+        let node = &program.nodes[owed.node];
+        let other = owed.lender.expect("a debt outside a star has one");
         let (own, partners) = (node.sources[owed.source].table, node.sources[other].table);
         let (keys, key_width) = (
             self.keys_of(own, &owed.rows),
@@ -62,6 +63,10 @@ impl Cell {
                 let (keys, mut rows) = (Vec::from_iter(words.copied()), vec![NO_ROW; chosen.len()]);
                 self.thaw_keys(own, &keys);
                 self.tables[own].find_all(&keys, &mut rows);
+                // These thaw again after each relief, so counting them would call for the next one at once.
+                let counted = self.thawing.bytes;
+                self.thaw_partners(owed.node, owed.source, &rows, owed.lender);
+                self.thawing.bytes = counted;
                 let stand_in = self.copy_of(partners, &found);
                 self.join_borrowed(&owed.part(chosen, rows), partners, stand_in);
                 self.relieve_amid_debts(&mut kept);

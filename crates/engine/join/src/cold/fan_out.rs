@@ -2,7 +2,7 @@
 //!
 //! The change is first joined with the hot fact rows alone, and is noted as *owed* to the frozen ones.
 //! Those then thaw a few blocks at a time. Each part is joined, its result is carried up the tree, and
-//! the cell is [relieved](super::relief). `borrowed` does the same for other nodes of two sources.
+//! the cell is [relieved](super::relief). `borrowed` does the same for other nodes.
 //!
 //! # Why each fact row is joined once
 //!
@@ -34,6 +34,8 @@ pub(crate) struct Owed {
     pub relation: usize,
     pub node: usize,
     pub source: usize,
+    /// In a node that is no star, the one source whose frozen rows they lack.
+    pub lender: Option<usize>,
     /// The operand's row for each change, until the cell is next relieved.
     pub rows: Vec<u32>,
     pub change: Block,
@@ -43,11 +45,12 @@ pub(crate) struct Owed {
 }
 
 impl Owed {
-    fn new(relation: usize, node: usize, source: usize) -> Self {
+    fn new(relation: usize, node: usize, source: usize, lender: Option<usize>) -> Self {
         Self {
             relation,
             node,
             source,
+            lender,
             rows: Vec::new(),
             change: Block::default(),
             before: Block::default(),
@@ -57,7 +60,7 @@ impl Owed {
 
     /// Only the `chosen` changes, which are now in these `rows`.
     pub(super) fn part(&self, chosen: &[usize], rows: Vec<u32>) -> Self {
-        let mut part = Self::new(self.relation, self.node, self.source);
+        let mut part = Self::new(self.relation, self.node, self.source, self.lender);
         let replaced = (!self.steps.is_empty()).then(|| (self.before.batch(), &self.steps[..]));
         for (&at, row) in chosen.iter().zip(rows) {
             part.push((at, row), self.change.batch(), replaced);
@@ -111,19 +114,27 @@ fn facts_and_columns(node: &Node, source: usize) -> Option<(usize, &[usize])> {
 
 impl Cell {
     /// Thaws what at most a stride of changed rows of a relation are about to be joined with. If that is
-    /// too much, it returns an empty debt instead. The caller must then thaw no more partners, add all its
-    /// further changes to the debt, and [settle](Self::settle) it.
-    pub(crate) fn thaw_or_owe(&mut self, relation: usize, rows: &[u32]) -> Option<Owed> {
+    /// too much, it makes `owed` an empty debt instead, and thaws no more of the partners that this is to. The
+    /// caller must then add all its further changes to the debt, and [settle](Self::settle) it.
+    pub(crate) fn thaw_or_owe(&mut self, relation: usize, rows: &[u32], owed: &mut Option<Owed>) {
+        match owed {
+            None => *owed = self.thaw_unless_too_much(relation, rows),
+            Some(debt) if debt.lender.is_some() => {
+                self.thaw_partners(debt.node, debt.source, rows, debt.lender);
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn thaw_unless_too_much(&mut self, relation: usize, rows: &[u32]) -> Option<Owed> {
         let program = Arc::clone(&self.program);
         let Home::Operand { node, source } = program.relations[relation].home else {
             unreachable!("only an operand has partners");
         };
         let Some((facts, columns)) = facts_and_columns(&program.nodes[node], source) else {
-            if self.has_too_many_partners(&program.nodes[node], source, rows) {
-                return Some(Owed::new(relation, node, source));
-            }
-            self.thaw_partners(node, source, rows);
-            return None;
+            let lender = self.lender_for(&program.nodes[node], source, rows);
+            self.thaw_partners(node, source, rows, lender);
+            return lender.map(|_| Owed::new(relation, node, source, lender));
         };
         let own = program.nodes[node].sources[source].table;
         let (usage, mut unsure) = (&mut self.tables[own].usage, rows.to_vec());
@@ -136,41 +147,41 @@ impl Cell {
             len: unsure.len(),
         };
         let blocks = self.blocks_to_search(facts, sought);
-        if self.is_too_much(facts, &blocks) {
+        if self.is_too_much(self.rows_in(facts, &blocks)) {
             (unsure.iter()).for_each(|row| self.tables[own].usage.doubt_children(*row));
-            return Some(Owed::new(relation, node, source));
+            return Some(Owed::new(relation, node, source, None));
         }
         self.thaw(facts, self.live_rows(facts, sought, &blocks), |_| {});
         None
     }
 
-    /// Whether some rows of one of two sources that make no star join too many frozen rows of the other.
-    fn has_too_many_partners(&mut self, node: &Node, source: usize, rows: &[u32]) -> bool {
-        if node.star.is_some() || node.sources.len() != 2 || self.thawing.limit.is_none() {
-            return false;
+    /// The source of a node that is no star with the most frozen partners for some rows, if those are too many.
+    fn lender_for(&mut self, node: &Node, source: usize, rows: &[u32]) -> Option<usize> {
+        let is_frozen = |at: &usize| self.frozen_tier(node.sources[*at].table).is_some();
+        self.thawing.limit.filter(|_| node.star.is_none())?;
+        let others = (0..node.sources.len()).filter(|other| *other != source);
+        let others = Vec::from_iter(others.filter(is_frozen));
+        let own_columns = shared_columns(node, source);
+        if others.is_empty() || own_columns.is_empty() {
+            return None;
         }
-        let (partners, columns) = (
-            node.sources[1 - source].table,
-            shared_columns(node, 1 - source),
-        );
-        if self.frozen_tier(partners).is_none() {
-            return false;
-        }
-        let keys = self.columns_of(
-            node.sources[source].table,
-            rows,
-            &shared_columns(node, source),
-        );
-        let mut distinct = Vec::from_iter(keys.chunks_exact(columns.len()));
+        let keys = self.columns_of(node.sources[source].table, rows, &own_columns);
+        let mut distinct = Vec::from_iter(keys.chunks_exact(own_columns.len()));
         distinct.sort_unstable();
         distinct.dedup();
-        let sought = Sought {
-            columns: &columns,
-            ordinals: &self.ordinals(partners, &distinct.concat()),
-            len: distinct.len(),
+        let (keys, len) = (distinct.concat(), distinct.len());
+        let frozen_rows = |other: usize| {
+            let partners = node.sources[other].table;
+            let sought = Sought {
+                columns: &shared_columns(node, other),
+                ordinals: &self.ordinals(partners, &keys),
+                len,
+            };
+            let blocks = self.blocks_to_search(partners, sought);
+            (self.rows_in(partners, &blocks), other)
         };
-        let blocks = self.blocks_to_search(partners, sought);
-        self.is_too_much(partners, &blocks)
+        let (rows, lender) = others.into_iter().map(frozen_rows).max()?;
+        self.is_too_much(rows).then_some(lender)
     }
 
     pub(super) fn keys_of(&self, table: usize, rows: &[u32]) -> Vec<Word> {
@@ -189,12 +200,15 @@ impl Cell {
         self.tier(table).blocks_in(sought, &keys)
     }
 
-    /// Whether thawing these blocks could take the cell past the end of its step.
-    fn is_too_much(&self, table: usize, blocks: &[(Address, usize)]) -> bool {
+    fn rows_in(&self, table: usize, blocks: &[(Address, usize)]) -> usize {
         let segments = &self.tier(table).segments;
         let rows_in = |it: Address| segments[it.segment].copies[it.order].rows_of(it.block);
         let distinct = blocks.chunk_by(|a, b| a.0 == b.0);
-        let rows: usize = distinct.map(|it| rows_in(it[0].0).len()).sum();
+        distinct.map(|it| rows_in(it[0].0).len()).sum()
+    }
+
+    /// Whether thawing so many rows could take the cell past the end of its step.
+    fn is_too_much(&self, rows: usize) -> bool {
         let limit = (self.thawing.limit).filter(|_| self.thawing.is_inserting && rows > 0);
         limit.is_some_and(|it| self.thawing.bytes + rows * THAWED_ROW_BYTES > it.step_bytes)
     }

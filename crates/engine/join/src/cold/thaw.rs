@@ -176,7 +176,13 @@ impl Cell {
     }
 
     /// Thaws what some changed rows of a node's source are about to be joined with, unless it is a dimension.
-    pub(super) fn thaw_partners(&mut self, number: usize, source: usize, rows: &[u32]) {
+    pub(super) fn thaw_partners(
+        &mut self,
+        number: usize,
+        source: usize,
+        rows: &[u32],
+        except: Option<usize>,
+    ) {
         let program = Arc::clone(&self.program);
         let node = &program.nodes[number];
         let own = node.sources[source].table;
@@ -188,7 +194,7 @@ impl Cell {
         let mut distinct = Vec::from_iter(keys.chunks_exact(columns.len().max(1)));
         distinct.sort_unstable();
         distinct.dedup();
-        for other in (0..node.sources.len()).filter(|other| *other != source) {
+        for other in (0..node.sources.len()).filter(|it| *it != source && Some(*it) != except) {
             let (table, columns) = (node.sources[other].table, shared_columns(node, other));
             self.thaw_matching(table, &columns, &distinct.concat(), distinct.len());
         }

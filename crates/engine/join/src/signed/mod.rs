@@ -141,9 +141,8 @@ impl Cell {
         source: usize,
     ) -> Option<Owed> {
         let rows = self.upkeep[relation].changes.rows().to_vec();
-        let mut owed = rows
-            .chunks(STRIDE)
-            .find_map(|rows| self.thaw_or_owe(relation, rows));
+        let mut owed = None;
+        (rows.chunks(STRIDE)).for_each(|rows| self.thaw_or_owe(relation, rows, &mut owed));
         let (output, mut postponed) = (self.program.nodes[node].output, Vec::new());
         let may_postpone = self.frozen_table_of(output).map(|_| &mut postponed);
         self.heavy.lacks_facts = owed.is_some();

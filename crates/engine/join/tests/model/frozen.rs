@@ -420,17 +420,38 @@ fn an_event_of_a_key_with_many_frozen_rows_thaws_only_a_few_at_a_time() {
     }
 }
 
+#[test]
+fn so_does_one_in_a_search_of_three_sources() {
+    check_event_of_a_large_key(
+        "SELECT u.b, j.c, m.c AS mc, COUNT(*), MAX(u.c) FROM s0 u, s1 j, s2 m \
+         WHERE u.a = j.a AND u.a = m.a GROUP BY u.b, j.c, m.c",
+    );
+}
+
+/// Records of one key. If they have times, those are a second apart.
+fn of_one_key(cell: &Cell, alias: usize, rows: i64) -> skewproof_join::Inputs {
+    let (program, rng) = (cell.program(), &mut StdRng::seed_from_u64(0));
+    let stream = &program.view().aliases[alias].stream;
+    let records = Vec::from_iter((0..rows).map(|row| {
+        let mut record = draw::record(rng, stream, 2);
+        record[..3].clone_from_slice(&[0, row, row].map(Value::Int));
+        record[7..].fill(Value::Int(row));
+        record
+    }));
+    program.project(alias, &[draw::batch(stream, &records)])
+}
+
+fn freeze_everything(cell: &mut Cell) {
+    cell.use_shelf(Arc::new(MemoryShelf));
+    cell.begin_freezing(1.0);
+    cell.freeze(usize::MAX);
+    for version in 0..80 {
+        cell.seal(version);
+        cell.retain(version, &[]);
+    }
+}
+
 fn check_event_of_a_large_key(select: &str) {
-    let of_one_key = |cell: &Cell, alias: usize, rows: i64| {
-        let (program, rng) = (cell.program(), &mut StdRng::seed_from_u64(0));
-        let stream = &program.view().aliases[alias].stream;
-        let records = Vec::from_iter((0..rows).map(|row| {
-            let mut record = draw::record(rng, stream, 2);
-            record[..3].clone_from_slice(&[0, row, row].map(Value::Int));
-            record
-        }));
-        program.project(alias, &[draw::batch(stream, &records)])
-    };
     let limit = skewproof_join::ThawLimit {
         step_bytes: 1 << 20,
         hot_bytes: 0,
@@ -438,14 +459,10 @@ fn check_event_of_a_large_key(select: &str) {
     let [limited, plain] = [Some(limit), None].map(|limit| {
         let mut cell = Cell::new(Program::new(draw::view(select)));
         cell.insert(&of_one_key(&cell, 0, 2 * TASKS));
-        cell.insert(&of_one_key(&cell, 1, 1));
-        cell.use_shelf(Arc::new(MemoryShelf));
-        cell.begin_freezing(1.0);
-        cell.freeze(usize::MAX);
-        for version in 0..80 {
-            cell.seal(version);
-            cell.retain(version, &[]);
+        for alias in 1..cell.program().view().aliases.len() {
+            cell.insert(&of_one_key(&cell, alias, 1));
         }
+        freeze_everything(&mut cell);
         cell.limit_thawing(limit);
         cell.insert(&of_one_key(&cell, 1, 1));
         (
@@ -456,4 +473,61 @@ fn check_event_of_a_large_key(select: &str) {
     });
     assert!(limited.0 * 4 < plain.0, "{} of {}", limited.0, plain.0);
     assert!(limited.1 == plain.1 && limited.2 == plain.2);
+}
+
+/// A known issue. See journal/bug-hot-key-thawed-all.md.
+#[test]
+#[should_panic(expected = "all partners have thawed")]
+fn so_does_one_that_leaves_a_range() {
+    let view = draw::timed_view(
+        "SELECT u.b, COUNT(*), MAX(j.c) FROM s0 u, s1 j \
+         WHERE u.a = j.a AND to_timestamp(j.ts) > now() - INTERVAL '10 s' GROUP BY u.b",
+    );
+    let limit = skewproof_join::ThawLimit {
+        step_bytes: 1 << 20,
+        hot_bytes: 0,
+    };
+    let [limited, plain] = [Some(limit), None].map(|limit| {
+        let mut cell = Cell::new(Program::new(Arc::clone(&view)));
+        cell.insert(&of_one_key(&cell, 0, 2 * TASKS));
+        cell.insert(&of_one_key(&cell, 1, 2));
+        freeze_everything(&mut cell);
+        cell.limit_thawing(limit);
+        cell.expire(10_500_000);
+        (cell.state_bytes(), answer(&mut cell, 80))
+    });
+    assert!(limited.1 == plain.1);
+    assert!(limited.0 * 4 < plain.0, "all partners have thawed");
+}
+
+#[test]
+fn changes_that_follow_a_debt_still_meet_the_other_sources_frozen_rows() {
+    let select = "SELECT u.b, j.c, m.c AS mc, COUNT(*) FROM s0 u, s1 j, s2 m \
+                  WHERE u.a = j.a AND u.a = m.a GROUP BY u.b, j.c, m.c";
+    let of_many_keys = |cell: &Cell, alias: usize, other: i64| {
+        let stream = &cell.program().view().aliases[alias].stream;
+        let records = Vec::from_iter((0..1000).map(|key| {
+            let mut record = draw::record(&mut StdRng::seed_from_u64(0), stream, 2);
+            record[..3].clone_from_slice(&[key, other, other].map(Value::Int));
+            record
+        }));
+        (cell.program()).project(alias, &[draw::batch(stream, &records)])
+    };
+    let [limited, plain] = [Some(0), None].map(|step| {
+        let mut cell = Cell::new(Program::new(draw::view(select)));
+        for (alias, other) in [(0, 0), (0, 1), (0, 2), (2, 0)] {
+            cell.insert(&of_many_keys(&cell, alias, other));
+        }
+        freeze_everything(&mut cell);
+        let hot_bytes = usize::MAX;
+        cell.limit_thawing(step.map(|step_bytes| skewproof_join::ThawLimit {
+            step_bytes,
+            hot_bytes,
+        }));
+        // With a limit, these are hot while the last source's rows stay frozen.
+        cell.insert(&of_many_keys(&cell, 0, 3));
+        cell.insert(&of_many_keys(&cell, 1, 0));
+        answer(&mut cell, 80)
+    });
+    assert!(limited == plain);
 }
