@@ -325,6 +325,7 @@ These twelve explain most of the design. Read them in this order.
 - [Small HTTP requests took a gateway or a worker past its limits](bug-swollen-requests.md)
 - [Acknowledged records that ended every router](bug-unreadable-records.md)
 - [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)
+- [A commit went on after a hang-up that waited behind a pipeline](bug-hang-up-behind-a-pipeline.md)
 - [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
 - [Lifting a halt lost a view](bug-lift-loses-a-view.md)
 - [After a second lifted halt, a stream's records were acknowledged and discarded](bug-fence-outlives-its-announcement.md)

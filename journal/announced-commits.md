@@ -58,6 +58,6 @@ One test changed. `test_a_commit_whose_client_hung_up_keeps_its_turn` required s
 ## What remains
 
 - If a pooler or a cut link hides the hang-up, the commit goes on, and no waiting time makes a look safe. The gateway cannot tell that client from a patient one, and a paused gateway may not even have read the `COMMIT` yet. The manual gives a way for the client to fence its own attempts.
-- A tester (a model) hid it with no pooler, behind 1 MB of pipelined statements: the client's kernel cannot send the end of the stream while the gateway's window is full. Reading ahead would only narrow that. An exact cure is to write a harmless message after the announcement whenever bytes are unread, and to wait for its acknowledgement or the reset. It has not been tried.
+- A long pipeline hid it too, until commits [sounded their clients](bug-hang-up-behind-a-pipeline.md).
 - A view that is being built, and a change of a table's columns, take effect long after they are decided. Other sessions do not wait for them.
 - [Commits that build views](commits-that-build-views.md) still have steps.

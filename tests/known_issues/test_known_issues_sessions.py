@@ -59,34 +59,6 @@ def test_a_look_is_final_although_a_pooler_hides_the_hang_up(tmp_path: Path) -> 
         should_be(cluster.sql("SELECT k FROM s"), told)
 
 
-@known_wrong("a client's hang-up waits behind the statements that its gateway has not read")
-def test_a_look_is_final_although_a_pipeline_hides_the_hang_up(tmp_path: Path) -> None:
-    """See journal/announced-commits.md."""
-
-    def framed(body: bytes) -> bytes:
-        return (len(body) + 4).to_bytes(4) + body
-
-    with Cluster(tmp_path, "--gateways", 2, workers=1) as cluster:
-        cluster.sql("CREATE STREAM s (k INT)")
-        url = urlsplit(cluster.sql_urls[1])
-        with socket.create_connection((url.hostname, url.port)) as session:
-            session.sendall(framed(b"\0\3\0\0user\0leaver\0\0"))
-            greeting = b""
-            while not greeting.endswith(b"Z\0\0\0\5I"):
-                greeting += session.recv(4096)
-            cluster.kill("gateway-1", signal.SIGSTOP)
-            session.sendall(b"Q" + framed(b"INSERT INTO s VALUES (1)\0"))
-            with suppress(BlockingIOError):
-                while True:
-                    session.send((b"Q" + framed(b"SELECT 1\0")) * 1000, socket.MSG_DONTWAIT)
-        try:
-            told = cluster.sql("SELECT k FROM s")
-        finally:
-            cluster.kill("gateway-1", signal.SIGCONT)
-        eventually(lambda: not cluster.sql("SELECT 1 FROM pg_stat_activity WHERE usename = 'leaver'", gateway=1))
-        should_be(cluster.sql("SELECT k FROM s"), told)
-
-
 @known_wrong("a commit takes a step of its own for each view that it builds")
 def test_a_commit_whose_view_cannot_be_built_leaves_nothing(cluster: Cluster) -> None:
     """See journal/commits-that-build-views.md."""

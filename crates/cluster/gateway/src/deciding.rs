@@ -10,7 +10,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 
-use futures::future::OptionFuture;
+use futures::future::{OptionFuture, join_all};
 use skewproof_control::{
     Announcement, Answer, Command, Commit, ControlState, Definition, Definitions, OUTDATED, Turn,
     VOID,
@@ -142,6 +142,7 @@ impl Client {
         let announced = state.announced().iter().find(|it| it.what.id == id);
         let number = announced.map(|it| it.number);
         let fences = OptionFuture::from(announced.map(|it| self.raise_fences(it))).await;
+        join_all(shares.iter().map(|it| it.submission.sound())).await;
         let (mut kept, left_out) = sift(shares, &self.0.control.state());
         let has_effect = |it: &Share| !it.definitions.is_empty() || it.records.is_some();
         let answer = match number.zip(fences) {

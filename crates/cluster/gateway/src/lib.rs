@@ -96,7 +96,7 @@ pub use crate::sinks::{Alert, Pairs, Receivers, SinkChange, SinkProgress, Undeli
 pub use crate::snapshot::{Cost, Fetched, Read, Snapshot};
 use crate::streams::TopicCheck;
 pub use crate::streams::{SourceHealth, SourceState, StreamHealth};
-pub use crate::submission::Submission;
+pub use crate::submission::{Caller, Submission};
 use crate::subscriptions::Subscribe;
 pub use crate::summary::{ClusterSummary, GridSummary, SharedBy, ViewSummary};
 pub use crate::transaction::{

@@ -6,17 +6,24 @@
 
 use std::sync::{Arc, Mutex};
 
+use futures::future::{BoxFuture, OptionFuture};
 use skewproof_control::OUTCOME_UNKNOWN;
 use skewproof_net::lock;
 use skewproof_query::SqlError;
 
-/// Says whether a client has closed its connection, as of the call.
-type HasHungUp = Arc<dyn Fn() -> bool + Send + Sync>;
+/// The connection by which statements come.
+pub trait Caller: Send + Sync {
+    /// Whether the client is known to have closed it.
+    fn has_hung_up(&self) -> bool;
+
+    /// Brings to light an earlier hang-up that waits behind unread statements. It seldom takes any time.
+    fn sound(&self) -> BoxFuture<'_, ()>;
+}
 
 /// Whether a statement has handed anything to the log, and whether its client is still there. Clones share
 /// the answers, so they outlive the future that runs the statement.
 #[derive(Clone, Default)]
-pub struct Submission(Arc<Mutex<State>>, Option<HasHungUp>);
+pub struct Submission(Arc<Mutex<State>>, Option<Arc<dyn Caller>>);
 
 #[derive(Default)]
 struct State {
@@ -26,9 +33,9 @@ struct State {
 }
 
 impl Submission {
-    /// For the first statement of a connection. Nothing of it is decided once `has_hung_up` is true.
-    pub fn watching(has_hung_up: impl Fn() -> bool + Send + Sync + 'static) -> Self {
-        Self(Arc::default(), Some(Arc::new(has_hung_up)))
+    /// For the first statement of a connection. Nothing of it is decided once `caller` has hung up.
+    pub fn watching(caller: impl Caller + 'static) -> Self {
+        Self(Arc::default(), Some(Arc::new(caller)))
     }
 
     /// Moves on to the connection's next statement, and returns that of the last.
@@ -36,10 +43,15 @@ impl Submission {
         Self(std::mem::take(&mut self.0), self.1.clone())
     }
 
+    /// After this, [`Self::check_connected`] knows of every hang-up that came before.
+    pub(crate) async fn sound(&self) {
+        OptionFuture::from(self.1.as_ref().map(|it| it.sound())).await;
+    }
+
     /// Fails if the client has hung up, since it may by now have looked, and gone on elsewhere.
     pub(crate) fn check_connected(&self) -> Result<(), SqlError> {
         let why = "nothing was saved: the client closed its connection before the commit";
-        match self.1.as_ref().is_some_and(|has_hung_up| has_hung_up()) {
+        match self.1.as_ref().is_some_and(|it| it.has_hung_up()) {
             true => Err(SqlError::new("08006", why)),
             false => Ok(()),
         }

@@ -245,7 +245,7 @@ impl Connection {
             Message::Execute { portal, row_limit } => self.execute(&portal, row_limit).await?,
             Message::Close(target) => self.close(target),
             Message::Flush => self.socket.flush().await?,
-            Message::Sync => self.session.end_implicit_transaction().await?,
+            Message::Sync => self.end_implicit_transaction().await?,
             Message::Terminate | Message::StrayCopy => {}
         }
         Ok(())
@@ -365,7 +365,7 @@ impl Connection {
         let needs_commit = self.session.own_writes.take_refusal();
         match again {
             Some(command) if needs_commit && rest.iter().all(Command::is_read) => {
-                self.session.end_implicit_transaction().await?;
+                self.end_implicit_transaction().await?;
                 self.has_committed_early = self.session.submission.advance().has_begun();
                 self.run(command).await
             }
@@ -393,7 +393,7 @@ impl Connection {
                 let outcome = self.run_in_session(command).await?;
                 // No row is returned while the commit may yet fail.
                 if self.session.is_last && matches!(outcome, Outcome::Returned(..)) {
-                    self.session.end_implicit_transaction().await?;
+                    self.end_implicit_transaction().await?;
                 }
                 return Ok(outcome);
             }
@@ -411,20 +411,35 @@ impl Connection {
     pub async fn run_in_session(&mut self, command: Command) -> Result<Outcome, SqlError> {
         if matches!(command, Command::Commit | Command::Rollback) {
             self.named.close_portals();
-            let outcome = self.session.execute(command).await;
+            let outcome = tokio::select! {
+                biased;
+                outcome = self.session.execute(command) => outcome,
+                never = self.socket.serve_soundings() => never,
+            };
             let has_committed = matches!(&outcome, Ok(Outcome::Done(tag)) if tag == "COMMIT");
             self.named.settle_cursors(has_committed);
             return outcome;
         }
         let is_read = command.is_query();
         let abandoned = async {
+            if !is_read {
+                return self.socket.serve_soundings().await;
+            }
             tokio::time::sleep(CLIENT_CHECK_DELAY).await;
             self.socket.closed().await;
         };
         tokio::select! {
             biased;
             outcome = self.session.execute(command) => outcome,
-            () = abandoned, if is_read => Err(SqlError::new("08006", "connection to client lost")),
+            () = abandoned => Err(SqlError::new("08006", "connection to client lost")),
+        }
+    }
+
+    async fn end_implicit_transaction(&mut self) -> Result<(), SqlError> {
+        tokio::select! {
+            biased;
+            outcome = self.session.end_implicit_transaction() => outcome,
+            never = self.socket.serve_soundings() => never,
         }
     }
 
@@ -459,7 +474,7 @@ impl Connection {
         };
         // As in PostgreSQL, a statement is not reported complete if its commit may yet fail.
         if self.session.is_last {
-            self.session.end_implicit_transaction().await?;
+            self.end_implicit_transaction().await?;
         }
         self.socket.send(CommandComplete::new(tag));
         Ok(())

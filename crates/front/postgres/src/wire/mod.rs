@@ -91,15 +91,17 @@ async fn attend(
     gate: Option<Gate>,
 ) -> io::Result<()> {
     let connection = hang_ups::Watched::new(accepted.connection);
-    let submission = Submission::watching(connection.watch());
+    let (caller, soundings) = connection.watch();
+    let submission = Submission::watching(caller);
     let (socket, place) = (Socket::new(connection), accepted.place);
     let admitted = tokio::select! {
         admitted = startup::handshake(socket, &place, &client, gate.as_ref()) => admitted?,
         () = place.expelled() => return Err(io::ErrorKind::TimedOut.into()),
     };
-    let Some(admitted) = admitted else {
+    let Some(mut admitted) = admitted else {
         return Ok(());
     };
+    admitted.socket.soundings = Some(soundings);
     let known = gate.zip(admitted.user.clone());
     let session = connection::run(admitted, accepted.peer, client, engine, submission);
     let Some((gate, user)) = known else {

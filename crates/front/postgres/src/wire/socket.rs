@@ -8,15 +8,20 @@ use std::io;
 use std::ops::Range;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use pgwire::messages::Message;
 use pgwire::messages::response::{ErrorResponse, NoticeResponse};
+use pgwire::messages::startup::ParameterStatus;
 use skewproof_query::{Column, SqlError, Value};
 use skewproof_security::Acceptor;
 use skewproof_serve::{Account, Claim};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::coop::unconstrained;
 
 use super::Failure;
 use super::expected::CHANGED_RESULT;
+use super::hang_ups::Soundings;
 use crate::ResultSet;
 
 const GREETING_LIMIT_BYTES: usize = 10_000;
@@ -37,6 +42,8 @@ pub(super) struct Socket {
     pub account: Option<Account>,
     /// Counts the latest message, until the next is asked for.
     claim: Option<Claim>,
+    /// Present once the client has logged in.
+    pub soundings: Option<Soundings>,
 }
 
 impl Socket {
@@ -47,6 +54,7 @@ impl Socket {
             output: BytesMut::new(),
             account: None,
             claim: None,
+            soundings: None,
         }
     }
 
@@ -137,6 +145,23 @@ impl Socket {
         if self.fill(FULL_BYTES).await.is_ok() {
             std::future::pending().await
         }
+    }
+
+    /// Sends the client something whenever a commit [asks for that](super::hang_ups). It never ends.
+    pub async fn serve_soundings<T>(&mut self) -> T {
+        while let Some(Some(request)) =
+            OptionFuture::from(self.soundings.as_mut().map(Soundings::recv)).await
+        {
+            // The protocol allows this message at any time.
+            self.send(ParameterStatus::new(
+                "server_encoding".into(),
+                "UTF8".into(),
+            ));
+            // If there is no room, the client has answers unread, and closing then resets by itself.
+            let _ = unconstrained(self.flush()).now_or_never();
+            let _ = request.send(());
+        }
+        std::future::pending().await
     }
 
     pub fn send(&mut self, message: impl Message) {
