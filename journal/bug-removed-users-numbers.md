@@ -10,9 +10,12 @@
 
 Giving the name fresh numbers was the other way. But operators also remove and add a user to shut out a leaked token. That user's retries, and a repeated `skewproof load`, would then count twice. Only the operator knows which case it is.
 
-**What is left.** Names that an earlier release removed, or that were taken out of `users.json` by hand, are not listed. Nothing in the folder tells them from names that were never used, and the command has no cluster to ask.
-Giving fresh numbers to every user that is added to an older folder was worked through on paper. A new authority means a new folder, in which those users would get the name's own numbers again, and so the removed user's. [A test](../tests/known_issues/test_known_issues_operators.py) shows what is left.
+That left the names that an earlier release removed. Nothing in its folder tells them from names that were never used, and the command has no cluster to ask.
+Giving fresh numbers to every user that is added to an older folder was worked through on paper. A new authority means a new folder, in which those users would get the name's own numbers again, and so the removed user's.
+So a new folder starts with an empty list, and one without a list takes no new producer until its operator has written one. `remove-user` must always work, so a list that it begins there has the line `*`, which says that names may be missing.
 
-**The test.** [`test_removed_users.py`](../tests/security/test_removed_users.py), which fails on 7deaab8c.
+**What is left.** A name that is taken out of `users.json` by hand must be listed by hand.
 
-**The cost.** A script that removes a producer and adds it again needs `--returning`.
+**The test.** [`test_removed_users.py`](../tests/security/test_removed_users.py). Its first test fails on 7deaab8c, and its second was seen to fail without the second fix.
+
+**The cost.** A script that removes a producer and adds it again needs `--returning`. An older folder needs its list once.

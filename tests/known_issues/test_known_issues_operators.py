@@ -1,12 +1,10 @@
 """Losses of which nothing that is left bears witness. See journal/limits-that-remain.md."""
 
-import contextlib
 import subprocess
 from pathlib import Path
 
 from support.harness import BINARY, PATIENCE, Cluster, eventually
 from support.identity import NO_CHECKPOINTS, assert_holds, await_checkpoints, back_up, define, empty, feed, restore, small
-from support.secured import Credentials
 from support.stalls import known_wrong, should_be
 
 
@@ -52,17 +50,6 @@ def test_a_backup_without_copies_survives_two_wrong_bytes_in_its_name(tmp_path: 
     named.write_bytes(bytes(it ^ (at in (2, 4)) for at, it in enumerate(content)))
     restored = subprocess.run([BINARY, "restore", "--from", place, "--dir", tmp_path / "restored"], timeout=PATIENCE)
     should_be(restored.returncode, 0)
-
-
-@known_wrong("0.2.0 kept no list of removed users")
-def test_a_name_that_an_earlier_release_removed_is_not_given_to_a_newcomer(tmp_path: Path) -> None:
-    credentials = Credentials(tmp_path)
-    credentials.add_user("feed", "--produce", "s")
-    credentials.command("remove-user", "feed")
-    (tmp_path / "removed-users.txt").unlink()
-    with contextlib.suppress(subprocess.CalledProcessError):
-        credentials.add_user("feed", "--produce", "s")
-    should_be('"feed"' in (tmp_path / "users.json").read_text(), False)
 
 
 @known_wrong("a late put looks like the first of a new key, once the deletion is forgotten")

@@ -27,6 +27,8 @@ const AUTHORITY_LIFETIME: Duration = Duration::days(3650);
 const NODE_LIFETIME: Duration = Duration::days(820);
 const ALWAYS_NAMED: [&str; 4] = [NODE_NAME, "localhost", "127.0.0.1", "::1"];
 const MAX_NAME_BYTES: usize = 63;
+/// In the list of removed users, stands for those whom an earlier release may have removed without listing them.
+const UNLISTED: &str = "*";
 
 impl Credentials {
     /// Makes a new authority, with no users. Refuses to replace one.
@@ -36,6 +38,7 @@ impl Credentials {
         let key = KeyPair::generate_for(KEY_KIND)?;
         self.write(CA_KEY, key.serialize_pem())?;
         self.write(USERS, "{}\n")?;
+        self.write(REMOVED_USERS, "")?;
         self.write(CA_CERTIFICATE, authority()?.self_signed(&key)?.pem())
     }
 
@@ -74,11 +77,20 @@ impl Credentials {
         let token = Token::new(name, &rand::random::<[u8; SECRET_BYTES]>());
         let hashes = Hashes::of(&token, rand::random());
         self.edit_users(|table, removed| {
+            let produces = |it: &Rights| it.administer || !it.produce.is_empty();
+            let is_known = is_returning || table.get(name).is_some_and(|it| produces(&it.rights));
             removed.retain(|it| !(is_returning && it == name));
             ensure!(
-                !(removed.contains(name) && (rights.administer || !rights.produce.is_empty())),
+                !(removed.contains(name) && produces(&rights)),
                 "a user \"{name}\" has been removed, and its producers' sequence numbers go with that name, so new \
                  records could be discarded as repeats: choose another name, or add --returning if this is that user"
+            );
+            ensure!(
+                !(removed.contains(UNLISTED) && produces(&rights)) || is_known,
+                "this folder does not say which users an earlier release removed, and a newcomer with one of their \
+                 names could have its records discarded as repeats: list those names in {}, one to a line and with \
+                 no \"{UNLISTED}\", or create that file empty if there were none",
+                self.0.join(REMOVED_USERS).display()
             );
             table.insert(
                 name.into(),
@@ -113,9 +125,9 @@ impl Credentials {
         let mut table = read_table(&self.0.join(USERS))?;
         let listed = match self.0.join(REMOVED_USERS).try_exists()? {
             true => String::from_utf8(self.read(REMOVED_USERS)?)?,
-            false => String::new(),
+            false => format!("{UNLISTED}\n"),
         };
-        let mut removed = listed.lines().map(String::from).collect();
+        let mut removed = listed.split_whitespace().map(String::from).collect();
         edit(&mut table, &mut removed)?;
         let list = String::from_iter(removed.into_iter().map(|name| name + "\n"));
         if list != listed {
