@@ -7,6 +7,7 @@ import logging
 import random
 import ssl
 import time
+from http import HTTPStatus
 from urllib.parse import urlsplit
 
 from skewproof.hedging import Answer, Hedger
@@ -105,7 +106,10 @@ class Gateways:
         self._line.cut()
 
     def request(self, path: str, body: bytes | None = None, media_type: str = "") -> tuple[http.client.HTTPResponse, bytes]:
-        """Returns the answer 200. If there is a `body` it is posted, and the answer's own is read too."""
+        """Returns the answer 200. If there is a `body` it is posted, and the answer's own is read too.
+
+        With an empty one, only the head of the answer is asked for.
+        """
         began, pause = time.monotonic(), FIRST_PAUSE_SECONDS
         while True:
             if self.is_cut:
@@ -119,7 +123,7 @@ class Gateways:
             else:
                 if (status := answer.status) == 200:
                     return answer, said
-                if status < 500 and status not in (408, 429):
+                if (status < 500 and status not in (408, 429)) or (status == HTTPStatus.NOT_IMPLEMENTED and body == b""):
                     raise rejection(status, said)
                 why = str(rejection(status, said))
             if status == 429:
@@ -167,8 +171,8 @@ class Gateways:
     ) -> http.client.HTTPResponse:
         socket = connection.sock
         socket.settimeout(seconds)
-        method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": media_type})
-        connection.request(method, path, body, self._headers | headers)
+        method, headers = ("GET", {}) if body is None else ("POST", {"Content-Type": media_type}) if body else ("HEAD", {})
+        connection.request(method, path, body or None, self._headers | headers)
         answer = connection.getresponse()
         if body is None:
             socket.settimeout(ANSWER_SECONDS)

@@ -132,6 +132,7 @@ class Producer:
                 # An unanswered attempt may have met other columns or another token, and have been saved.
                 if self._unused_from <= self.sequence:
                     self._pending.clear()
+                    self._relation = {}
                 if error.row:
                     row = error.row + self.sequence - first
                     error.args, error.row = (str(error).replace(str(error.row), str(row), 1),), row
@@ -150,11 +151,24 @@ class Producer:
                 error.args = (str(error).replace(STAND_IN, "NaN or an infinity; a missing value is None"),)
             raise
 
+    def _ask_relation(self) -> str:
+        """The relation that has the name now, if a gateway says."""
+        try:
+            return self._gateways.request(self._path, b"")[0].getheader("Skewproof-Relation", "")
+        except Rejected:
+            # This answer has no body. The batch will be given the reason.
+            return ""
+        except BaseException:
+            self.close()
+            raise
+
     def _post(self, batch: Batch, visible: bool) -> int:
         if trial := batch.trial():
             self._try(trial)
+        if self.sequence not in self._relation:
+            self._relation = {self.sequence: self._ask_relation()}
         options = {"producer": self.name, "sequence": self.sequence, **self._options, **({"wait": "visible"} if visible else {})}
-        if relation := self._relation.get(self.sequence):
+        if relation := self._relation[self.sequence]:
             options["relation"] = relation
         unused_from, unanswered = self._unused_from, self._gateways.unanswered
         self._unused_from = max(unused_from, self.sequence + len(batch))

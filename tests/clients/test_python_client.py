@@ -21,6 +21,11 @@ from support.harness import PATIENCE, Cluster
 AT = datetime(2027, 1, 8, 6, tzinfo=UTC)
 
 
+def has_records(path: str) -> bool:
+    """A producer's first request only asks for the relation."""
+    return "sequence=" in path
+
+
 def test_pandas_arrow_and_dictionaries_give_the_same_rows(cluster):
     cluster.sql("CREATE TABLE kinds (id INT, n INT, at TIMESTAMPTZ, price DECIMAL(9, 2), kind TEXT, tags JSONB)")
     rows = [(1, 7, AT, Decimal("1.50"), "a", [1]), (2, None, None, None, None, None)]
@@ -52,7 +57,7 @@ def test_records_whose_answer_is_lost_count_once_and_keep_their_numbers(cluster,
     attempt, count = Gateways._attempt, 200_000
 
     def lose_the_answer(*arguments):
-        if (answer := attempt(*arguments)).status == 200:
+        if (answer := attempt(*arguments)).status == 200 and has_records(arguments[2]):
             raise ConnectionResetError
         return answer
 
@@ -71,7 +76,7 @@ def test_a_dropped_column_frees_no_number_that_may_be_used(cluster, monkeypatch)
     attempt = Gateways._attempt
 
     def lose_the_answer(*arguments):
-        if (answer := attempt(*arguments)).status == 200:
+        if (answer := attempt(*arguments)).status == 200 and has_records(arguments[2]):
             cluster.sql("ALTER TABLE narrowed DROP COLUMN IF EXISTS note")
             raise ConnectionResetError
         return answer
@@ -91,7 +96,7 @@ def test_a_renamed_column_frees_no_number_of_a_producer_that_ignores_fields(clus
     attempt = Gateways._attempt
 
     def lose_the_answer(*arguments):
-        if (answer := attempt(*arguments)).status == 200:
+        if (answer := attempt(*arguments)).status == 200 and has_records(arguments[2]):
             cluster.sql("ALTER TABLE renamed RENAME n TO m")
             raise ConnectionResetError
         return answer
@@ -180,7 +185,9 @@ def test_what_would_be_sent_as_something_else_is_refused(records) -> None:
 
 
 def test_numbers_of_an_unanswered_attempt_are_not_used_again(monkeypatch) -> None:
-    def reject_the_retry(gateways, *_):
+    def reject_the_retry(gateways, path, *_):
+        if not has_records(path):
+            raise skewproof.Rejected(405, "")
         gateways.unanswered += 1
         raise skewproof.Rejected(400, "row 1: expected an integer", 1, "level")
 

@@ -61,7 +61,8 @@ def test_a_batch_that_every_gateway_rejects_is_dropped_though_it_was_hedged(
     attempt, all_are_asked = Gateways._attempt, threading.Barrier(3, timeout=PATIENCE)
 
     def together(*arguments: Any) -> Any:
-        all_are_asked.wait()
+        if "sequence=" in arguments[2]:
+            all_are_asked.wait()
         return attempt(*arguments)
 
     with closing(skewproof.Client(cluster.http_urls).producer("s")) as producer:

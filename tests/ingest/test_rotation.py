@@ -195,6 +195,36 @@ def test_a_rotated_table_answers_for_its_numbers_after_it_is_dropped(cluster: Cl
     assert post(cluster, "gone", 1, f"&relation={new}")[0] == 409
 
 
+def test_a_first_batch_whose_answer_is_lost_at_a_rotation_counts_once(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
+    cluster.sql("CREATE STREAM opening (n INT)")
+    ask = Gateways._ask
+
+    def lose_answer(gateways: Gateways, path: str, *arguments: Any) -> Any:
+        answer = ask(gateways, path, *arguments)
+        if "sequence=" not in path:
+            return answer
+        monkeypatch.undo()
+        cluster.sql(ROTATE.format("opening"))
+        raise ConnectionResetError
+
+    monkeypatch.setattr(Gateways, "_ask", lose_answer)
+    with closing(skewproof.Client(cluster.http_urls[:1]).producer("opening")) as producer:
+        producer.send([{"n": 0}])
+        producer.send([{"n": 1}], visible=True)
+    assert cluster.sql(BOTH.format("opening")) == [("old", 0), ("new", 1)]
+
+
+def test_a_load_that_was_rejected_enters_the_stream_that_is_made_for_it(cluster: Cluster) -> None:
+    cluster.sql("CREATE STREAM reloaded (n SMALLINT)")
+    post(cluster, "reloaded", 0, producer="job")
+    with closing(skewproof.Client(cluster.http_urls[:1]).producer("reloaded", name="job")) as producer:
+        with pytest.raises(skewproof.Rejected):
+            producer.send([{"n": 100_000}])
+        cluster.sql(ROTATE.format("reloaded"))
+        producer.send([{"n": 100_000}], visible=True)
+    assert cluster.sql(BOTH.format("reloaded")) == [("old", 0), ("new", 100_000)]
+
+
 def test_a_batch_whose_answer_is_lost_at_a_rotation_counts_once(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> None:
     cluster.sql("CREATE STREAM resent (n INT)")
     ask = Gateways._ask

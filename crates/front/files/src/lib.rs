@@ -32,6 +32,7 @@ const PIECE_BYTES: usize = 2 << 20;
 const LEAST_PIECE_BYTES: usize = 512;
 /// Pieces are checked side by side. They are saved one by one, since a table's last record of a key wins.
 const CHECKS_AT_ONCE: usize = 4;
+const DRY_RUN: &str = "&dry_run=true";
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 
 /// Loads files into one stream.
@@ -142,7 +143,7 @@ impl Loader {
             let checksum = crc32fast::hash(&body);
             Ok((
                 checksum,
-                self.post(source, ("check", 0), body, "&dry_run=true").await,
+                self.post(source, ("check", 0), body, DRY_RUN).await,
             ))
         };
         let answers = pieces(source, "checking")?.map_ok(post);
@@ -231,7 +232,15 @@ impl Loader {
     async fn send(&self, batch: &Batch<'_>, options: &str) -> Result<Loaded, Error> {
         let mut pause = Duration::from_millis(50);
         loop {
-            match self.gateways.attempt(batch, options).await? {
+            let unsent = match options.contains(DRY_RUN) {
+                true => None,
+                false => self.gateways.ask_relation(batch).await?,
+            };
+            let answer = match unsent {
+                Some(answer) => (answer, Bytes::new()),
+                None => self.gateways.attempt(batch, options).await?,
+            };
+            match answer {
                 (Answer::Saved, said) => {
                     return serde_json::from_slice(&said)
                         .map_err(|_| Error::Invalid("the answer is not a gateway's".into()));

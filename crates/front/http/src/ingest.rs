@@ -1,7 +1,7 @@
 //! `POST /v1/streams/{stream}/records`: checks a request as a whole, saves it, then answers.
 //!
 //! After an answer from 400 to 499, nothing has entered any stream. The decoded records go to
-//! [`Client::submit_named`].
+//! [`Client::submit_named`]. `HEAD` is a dry run without records, by which a producer learns its first `relation`.
 
 mod binding;
 pub mod channel;
@@ -101,7 +101,7 @@ impl Head {
 }
 
 /// The query string. An unknown name is refused, so that a misspelt one cannot turn off deduplication.
-#[derive(Clone, Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Parameters {
     /// Present exactly if `sequence` is.
@@ -149,7 +149,8 @@ struct Saved {
 
 /// Whether `request` is one for [`Ingest::post`].
 pub fn is_wanted_by(request: &Request) -> bool {
-    request.method() == Method::POST && encoded_stream(request.uri()).is_some()
+    matches!(*request.method(), Method::POST | Method::HEAD)
+        && encoded_stream(request.uri()).is_some()
 }
 
 fn encoded_stream(uri: &Uri) -> Option<&str> {
@@ -182,18 +183,27 @@ impl Ingest {
         }
     }
 
-    fn admit(&self, Parts { uri, headers, .. }: &Parts) -> Result<Head, Rejection> {
+    fn admit(&self, parts: &Parts) -> Result<Head, Rejection> {
+        let Parts { uri, headers, .. } = parts;
         let identify = |users| guard::identify(users, headers);
         let user = self.users.as_ref().map(identify).transpose()?;
         let stream = percent_decode_str(encoded_stream(uri).unwrap_or_default()).decode_utf8();
         let stream = stream.map_err(|_| Rejection::invalid("expected a stream's name in UTF-8"))?;
         check_right(user.as_deref(), &stream)?;
+        let dry_run = Parameters {
+            dry_run: true,
+            ..Parameters::default()
+        };
+        let (parameters, format) = match parts.method {
+            Method::HEAD => (Ok(dry_run), Ok(Format::Ndjson.into())),
+            _ => (parameters(uri), Reading::of(headers)),
+        };
         Ok(Head {
             stream: stream.into_owned(),
             user,
             expects_continue: headers.contains_key(header::EXPECT),
-            parameters: parameters(uri),
-            format: Reading::of(headers),
+            parameters,
+            format,
         })
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use http_body_util::Full;
 use hyper::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue, RETRY_AFTER};
-use hyper::{Request, Response, StatusCode};
+use hyper::{Method, Request, Response, StatusCode};
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use skewproof_security::Connector;
 
@@ -96,6 +96,44 @@ impl Gateways {
         })
     }
 
+    /// Asks which relation has the name of `batch`, unless that is known. Call it before each attempt, so that
+    /// even a first batch counts once if the name passes on. Returns `None` when the batch may be sent.
+    pub async fn ask_relation(&self, batch: &Batch<'_>) -> Result<Option<Answer>, Error> {
+        let is_known = |it: &mut Learnt| {
+            it.relations.begin(batch.sequence).is_some() || it.relations.has_asked
+        };
+        // Choosing a gateway uses up its turn, so that is done only for a request.
+        let (key, is_known) = self.with_learnt(batch.stream, batch.producer, is_known);
+        if is_known {
+            return Ok(None);
+        }
+        let (link, ask) = (self.choose(None), |link| self.ask_by(link, batch));
+        match race(&self.links, Duration::ZERO, (link, ask(link)), ask).await? {
+            (Answer::Saved, told) => {
+                (lock(&self.learnt).entry(key)).and_modify(|it| it.relations.note_asked(told));
+                Ok(None)
+            }
+            (failure, _) => Ok(Some(failure)),
+        }
+    }
+
+    async fn ask_by(&self, link: usize, batch: &Batch<'_>) -> Attempt<Option<u64>> {
+        let stream = utf8_percent_encode(batch.stream, NON_ALPHANUMERIC);
+        let (link, path) = (self.link(link), format!("/v1/streams/{stream}/records"));
+        let mut request = self.request(link, &path, batch.media_type, Full::default())?;
+        *request.method_mut() = Method::HEAD;
+        Ok(match link.exchange(request).await {
+            // A proxy may know no such method.
+            Ok(it) if it.status() == StatusCode::NOT_IMPLEMENTED => (Answer::Saved, None),
+            // A rejection has no body here. The batch will be given the reason.
+            Ok(it) => (
+                answer(batch.stream, batch.sequence, &it).unwrap_or(Answer::Saved),
+                number(&it, RELATION),
+            ),
+            Err(why) => (link.unanswered(why), None),
+        })
+    }
+
     /// Makes one attempt. Fails only if no retry could help.
     pub async fn post(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
         Ok(self.hedge(batch, "", Duration::ZERO).await?.0)
@@ -164,22 +202,35 @@ impl Gateways {
         }
     }
 
-    /// Chooses the gateway and the relation for the batch that starts at `sequence`.
-    pub(crate) fn route(&self, stream: &str, producer: &str, sequence: u64) -> Route {
+    /// Also returns the key of what has been learnt.
+    fn with_learnt<T>(
+        &self,
+        stream: &str,
+        producer: &str,
+        act: impl FnOnce(&mut Learnt) -> T,
+    ) -> (u64, T) {
         let mut all = lock(&self.learnt);
         if all.len() >= MAX_LEARNT {
             all.clear();
         }
         let key = all.hasher().hash_one((stream, producer));
-        let learnt = all.entry(key).or_default();
-        let (affinity, relation) = (learnt.affinity, learnt.relations.begin(sequence));
-        drop(all);
+        (key, act(all.entry(key).or_default()))
+    }
+
+    /// Chooses the gateway and the relation for the batch that starts at `sequence`.
+    pub(crate) fn route(&self, stream: &str, producer: &str, sequence: u64) -> Route {
+        let begin = |it: &mut Learnt| (it.affinity, it.relations.begin(sequence));
+        let (key, (affinity, relation)) = self.with_learnt(stream, producer, begin);
         Route {
             link: self.choose(affinity),
             key,
             sequence,
             relation,
         }
+    }
+
+    pub(crate) fn forget_question(&self, stream: &str, producer: &str) {
+        self.with_learnt(stream, producer, |it| it.relations.forget_question());
     }
 
     /// Remembers what the answer to a batch has said. It has no `status` if none came.

@@ -78,6 +78,7 @@ impl Producer {
         sequence: u64,
         duplicates: Option<Arc<AtomicU64>>,
     ) -> Self {
+        gateways.forget_question(stream, name);
         let (queue, queued) = mpsc::unbounded_channel();
         let (report, saved) = watch::channel(Ok(sequence));
         let sending = BatchSender {
@@ -213,6 +214,9 @@ impl BatchSender {
     }
 
     async fn attempt(&self, batch: &Batch<'_>) -> Result<Answer, Error> {
+        if let Some(unsent) = self.gateways.ask_relation(batch).await? {
+            return Ok(unsent);
+        }
         let Some(total) = &self.duplicates else {
             return self.gateways.post(batch).await;
         };

@@ -1,8 +1,8 @@
 //! Says which relation each of a producer's batches is for, in case its name passes to another.
 //!
 //! Numbers count within one relation. So every copy of a batch names the same one, until a gateway says that the
-//! name has passed on and that no copy has entered. A producer's first batches name none, since it has yet to
-//! be told. Nor do those that use numbers again, which the name's last relation might wrongly be found to hold.
+//! name has passed on and that no copy has entered. A producer's first batches name none until it has been
+//! told. Nor do those that use numbers again, which the name's last relation might wrongly be found to hold.
 
 use std::collections::BTreeMap;
 
@@ -18,6 +18,9 @@ pub struct Relations {
     unsaved: BTreeMap<u64, Option<u64>>,
     /// The greatest first number of any batch.
     newest: Option<u64>,
+    /// Whether a gateway has answered a question about the name. One of 0.2.0 tells no relation.
+    pub has_asked: bool,
+    has_saved: bool,
 }
 
 impl Relations {
@@ -35,8 +38,21 @@ impl Relations {
         *named
     }
 
+    /// Notes which relation the name was said to mean, in the answer to a question.
+    pub fn note_asked(&mut self, told: Option<u64>) {
+        (self.current, self.has_asked) = (told.or(self.current), true);
+    }
+
+    /// For a run that starts later, whose numbers the relation that was told may hold from some other load.
+    pub fn forget_question(&mut self) {
+        if self.has_asked && !self.has_saved {
+            *self = Self::default();
+        }
+    }
+
     /// Notes that the batch is saved, and which relation its name was said to mean.
     pub fn note_saved(&mut self, sequence: u64, told: Option<u64>) {
+        self.has_saved = true;
         if self.unsaved.remove(&sequence) == Some(None) {
             self.current = told.or(self.current);
         }
@@ -70,6 +86,16 @@ mod tests {
             [10, 20, 30].map(|it| relations.begin(it)),
             [7, 8, 8].map(Some)
         );
+    }
+
+    #[test]
+    fn a_later_run_asks_again_if_nothing_was_saved() {
+        let mut relations = Relations::default();
+        assert_eq!(relations.begin(0), None);
+        relations.note_asked(Some(7));
+        assert_eq!(relations.begin(0), Some(7));
+        relations.forget_question();
+        assert_eq!((relations.begin(0), relations.has_asked), (None, false));
     }
 
     #[test]

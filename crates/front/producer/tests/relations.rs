@@ -4,19 +4,21 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use anyhow::Result;
-use axum::http::{StatusCode, Uri};
+use axum::http::{Method, StatusCode, Uri};
 use serde_json::json;
 use skewproof_producer::{Gateways, Producer};
 
 #[tokio::test]
 async fn a_batch_moves_to_the_next_relation_only_when_it_is_known_not_to_be_saved() -> Result<()> {
-    let script = [(200, 7), (503, 0), (409, 8), (503, 0), (200, 8), (200, 8)];
+    let first = [(503, 0), (200, 7), (503, 0), (200, 7)];
+    let later = [(503, 0), (409, 8), (503, 0), (200, 8), (200, 8)];
+    let script = [&first[..], &later].concat();
     let state = Arc::new(Mutex::new((VecDeque::from(script), Vec::new())));
     let shared = state.clone();
-    let answer = async move |uri: Uri| {
+    let answer = async move |method: Method, uri: Uri| {
         let (script, heard) = &mut *shared.lock().expect("no test panics with the lock");
         let query = uri.query().and_then(|it| it.split_once("sequence="));
-        heard.extend(query.map(|it| it.1.to_owned()));
+        heard.push(query.map_or(method.as_str(), |it| it.1).to_owned());
         let (status, relation): (u16, u64) = script.pop_front().expect("no more is sent");
         let header = if status == 200 {
             "skewproof-relation"
@@ -32,7 +34,7 @@ async fn a_batch_moves_to_the_next_relation_only_when_it_is_known_not_to_be_save
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}/", listener.local_addr()?);
-    let gateway = axum::Router::new().fallback(axum::routing::post(answer));
+    let gateway = axum::Router::new().fallback(answer);
     tokio::spawn(axum::serve(listener, gateway).into_future());
     let mut producer = Producer::new(Gateways::new(vec![url], None)?, "s");
     for n in 0..3 {
@@ -40,7 +42,10 @@ async fn a_batch_moves_to_the_next_relation_only_when_it_is_known_not_to_be_save
         producer.flush().await?;
     }
     let expected = [
-        "0",
+        "HEAD",
+        "HEAD",
+        "0&relation=7",
+        "0&relation=7",
         "1&relation=7",
         "1&relation=7",
         "1&relation=8",

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use axum::http::{HeaderMap, Method, StatusCode, Uri};
+use axum::routing::post;
 use serde_json::json;
 use skewproof_producer::{Answer, Batch, Channel, Error, Gateways, Producer};
 use tokio::sync::{Semaphore, watch};
@@ -39,7 +40,7 @@ async fn gateway(statuses: &[u16]) -> Result<(Gateways, impl Fn() -> Vec<Heard> 
     };
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
     let url = format!("http://{}/", listener.local_addr()?);
-    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(post(answer))).into_future());
     let heard = move || state.lock().expect("as above").1.clone();
     Ok((Gateways::new(vec![url], Some("secret".into()))?, heard))
 }
@@ -142,6 +143,33 @@ async fn a_producer_keeps_to_its_gateway_except_while_that_fails() -> Result<()>
         assert!(Instant::now() < deadline, "it never went back");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_producer_tries_each_of_two_gateways_that_both_fail() -> Result<()> {
+    let (heard, mut tried) = watch::channel(Vec::new());
+    let mut urls = Vec::new();
+    for gateway in 0..2 {
+        let heard = heard.clone();
+        let answer = async move |method: Method| {
+            heard.send_modify(|it| it.extend((method == Method::POST).then_some(gateway)));
+            match method {
+                Method::HEAD => StatusCode::OK,
+                _ => StatusCode::SERVICE_UNAVAILABLE,
+            }
+        };
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+        urls.push(format!("http://{}", listener.local_addr()?));
+        tokio::spawn(axum::serve(listener, axum::Router::new().fallback(answer)).into_future());
+    }
+    let mut producer = Producer::new(Gateways::new(urls, None)?, "s");
+    producer.send(&json!({})).await?;
+    let tried = tried.wait_for(|it| it.len() >= 6).await?.clone();
+    assert!(
+        tried[2..].contains(&0) && tried[2..].contains(&1),
+        "{tried:?}"
+    );
     Ok(())
 }
 
