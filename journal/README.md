@@ -443,6 +443,7 @@ These twelve explain most of the design. Read them in this order.
 - [A decimal for a time column ended the gateway](bug-decimal-time-ends-gateway.md)
 - [Parquet values were garbled in JSONB columns](bug-parquet-documents.md)
 - [The Python client changed values](bug-python-changes-values.md)
+- [A frame's values took the scale, the offset or the type of their neighbours](bug-frames-share-one-type.md)
 - [The Python client lost unfinished writes](bug-python-unfinished-writes.md)
 - [CSV with a space after each separator was misread](bug-spaced-csv.md)
 - [A gateway that lagged judged requests by its old catalog](bug-stale-catalog.md)

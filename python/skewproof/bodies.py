@@ -181,7 +181,8 @@ def from_pandas(frame: Any) -> Any:
     # An index is data only if it has a name.
     named = [name for name in frame.index.names if name is not None and name not in frame.columns]
     frame = frame.reset_index(named) if named else frame.copy(deep=False)
-    nested = []
+    # The columns whose values must be looked at one by one.
+    doubtful = []
     for name, column in list(frame.items()):
         values = getattr(column.dtype, "categories", column)
         if values.dtype.name.startswith("period"):
@@ -189,13 +190,17 @@ def from_pandas(frame: Any) -> Any:
         kinds = set(map(type, values.dropna())) if values.dtype == object else set()
         if any(issubclass(kind, Mapping | list | tuple) or kind.__name__ == "ndarray" for kind in kinds):
             if has_one_shape(column):
-                nested.append(name)
+                doubtful.append(name)
             else:
                 frame[name] = column.map(lambda it: document(without_pandas(it, is_short=True)), na_action="ignore")
         elif len({(issubclass(kind, datetime.date), issubclass(kind, datetime.datetime)) for kind in kinds}) > 1:
             raise TypeError(f"column {name} mixes dates or times with other values; give them all one type")
+        elif len({kind.__name__ in ("bool", "bool_") for kind in kinds}) > 1:
+            raise TypeError(f"column {name} mixes booleans with other values; give them all one type")
+        elif decimal.Decimal in kinds:
+            doubtful.append(name)
     table = pyarrow.Table.from_pandas(frame, preserve_index=False)
-    for name in nested:
+    for name in doubtful:
         at, items = frame.columns.get_loc(name), [without_pandas(it, is_short=False) for it in frame[name]]
         field = keeping_digits(table.field(at), items)
         if not field.equals(table.field(at)):
@@ -204,7 +209,10 @@ def from_pandas(frame: Any) -> Any:
 
 
 def keeping_digits(field: Any, values: list[Any]) -> Any:
-    """The field with JSON in place of each type that would write a number otherwise, since 1 is not 1.0 in a document."""
+    """The field with JSON in place of each type that would write a number otherwise, since 1 is not 1.0 in a document.
+
+    Times of several offsets become texts, since a type has only one zone.
+    """
     import pyarrow
 
     present = [it for it in values if it is not None]
@@ -212,6 +220,8 @@ def keeping_digits(field: Any, values: list[Any]) -> Any:
         return field.with_type(pyarrow.struct([keeping_digits(f, [it[f.name] for it in present]) for f in field.type]))
     if pyarrow.types.is_list(field.type):
         return field.with_type(pyarrow.list_(keeping_digits(field.type.value_field, [item for it in present for item in it])))
+    if pyarrow.types.is_timestamp(field.type) and len({it.utcoffset() for it in present}) > 1:
+        return field.with_type(pyarrow.string())
     has_integers = pyarrow.types.is_floating(field.type) and any(isinstance(it, int) for it in present)
     has_scales = pyarrow.types.is_decimal(field.type) and any(
         decimal.Decimal(it).as_tuple().exponent != -field.type.scale for it in present
@@ -227,6 +237,8 @@ def as_field(field: Any, value: Any) -> Any:
         return {it.name: as_field(it, value[it.name]) for it in field.type}
     if isinstance(value, list):
         return [as_field(field.type.value_field, it) for it in value]
+    if isinstance(value, datetime.datetime) and field.type == "string":
+        return as_json(value)
     return document(value) if field.metadata and value is not None else value
 
 

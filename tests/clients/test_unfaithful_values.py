@@ -2,6 +2,7 @@
 
 import contextlib
 import math
+from datetime import datetime
 from decimal import Decimal
 from pathlib import Path
 
@@ -137,3 +138,32 @@ def test_decimals_in_a_frame_keep_their_own_scales(cluster: Cluster) -> None:
         ('{"l": [0.5, 3], "n": 1.5, "w": 7.0}', "1.50", "1.5", 7),
         (f'{{"l": [], "n": {long}, "w": 100}}', str(long), str(long), 100),
     ]
+
+
+def test_a_frames_column_of_decimals_keeps_each_scale(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE flat (k INT, free NUMERIC, fixed NUMERIC(9, 3), r DOUBLE PRECISION, whole INT)")
+    prices, wholes = [Decimal("1.5"), Decimal("1.250"), None], [Decimal("7.0"), Decimal("1E+2"), Decimal("NaN")]
+    frame = pd.DataFrame({"k": range(3), "whole": wholes, **dict.fromkeys(["free", "fixed", "r"], prices)})
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("flat")) as producer:
+        producer.send(frame, visible=True)
+    assert cluster.sql("SELECT free::text, fixed::text, r, whole FROM flat ORDER BY k") == [
+        ("1.5", "1.500", 1.5, 7),
+        ("1.250", "1.250", 1.25, 100),
+        (None,) * 4,
+    ]
+
+
+def test_times_in_a_frames_documents_keep_their_own_offsets(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE zoned (k INT, doc JSONB, at TIMESTAMPTZ) WITH (fields = 'at = doc.at')")
+    texts = ["2020-01-01T00:00:00+02:00", "2020-01-01T00:00:00+00:00"]
+    times = list(map(datetime.fromisoformat, texts))
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("zoned")) as producer:
+        producer.send(pd.DataFrame({"k": range(2), "doc": [{"at": it} for it in times]}), visible=True)
+    assert cluster.sql("SELECT doc ->> 'at', at FROM zoned ORDER BY k") == list(zip(texts, times, strict=True))
+
+
+def test_a_boolean_among_a_frames_numbers_is_not_taken_for_one(cluster: Cluster) -> None:
+    cluster.sql("CREATE TABLE truths (x DOUBLE PRECISION)")
+    with contextlib.closing(skewproof.Client(cluster.http_urls, patience=PATIENCE).producer("truths")) as producer:
+        with pytest.raises(TypeError, match="mixes booleans"):
+            producer.send(pd.DataFrame({"x": [2.5, True]}))

@@ -5,11 +5,12 @@
 /// The key of a field's metadata that names its extension type.
 pub const NAME_KEY: &str = "ARROW:extension:name";
 pub const UUID: &str = "arrow.uuid";
+pub const JSON: &str = "arrow.json";
 
 /// Fails, with what was found, unless values of this type mean what is stored.
 pub fn check(name: Option<&str>) -> Result<(), String> {
     match name {
-        None | Some(UUID | "arrow.json") => Ok(()),
+        None | Some(UUID | JSON) => Ok(()),
         Some(name) => Err(format!(
             "the extension type {name:.60}; convert it to a plain type"
         )),

@@ -96,10 +96,20 @@ impl Decoder {
     fn is_decoded_apart(&self, reading: Reading, body: &Bytes) -> bool {
         let is_passed_over =
             |name: &str| reading.unknown == Unknown::Ignore && self.names.find(name, 0).is_none();
+        let fills_number = |name: &str| {
+            let mut columns = self
+                .names
+                .find(name, 0)
+                .into_iter()
+                .flat_map(|it| &it.1.columns);
+            columns.any(|at| self.posted.columns[*at].ty.is_number())
+        };
         match reading.format {
             Format::Parquet => true,
             Format::Arrow if !self.posted.mapping.paths.is_empty() => true,
-            Format::Arrow => ipc::has_more_than_columns(&self.usual_header, body, is_passed_over),
+            Format::Arrow => {
+                ipc::has_more_than_columns(&self.usual_header, body, is_passed_over, fills_number)
+            }
             _ => false,
         }
     }

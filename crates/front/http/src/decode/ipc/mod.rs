@@ -73,12 +73,13 @@ pub fn decode(
     reader.finish()
 }
 
-/// Whether a body has a field that is nested, is a UUID's bytes, or `is_passed_over`, or else a column that
-/// is only in its metadata. This reader takes none.
+/// Whether a body has a field that is nested, is a UUID's bytes, `is_passed_over`, or is JSON and `fills_number`, or else
+/// a column that is only in its metadata. This reader takes none.
 pub fn has_more_than_columns(
     usual: &OnceLock<Header>,
     body: &Bytes,
     is_passed_over: impl Fn(&str) -> bool,
+    fills_number: impl Fn(&str) -> bool,
 ) -> bool {
     if usual.get().is_some_and(|it| body.starts_with(&it.bytes)) {
         return false;
@@ -98,10 +99,17 @@ pub fn has_more_than_columns(
         .into_iter()
         .flatten()
         .any(|it| {
+            let name = it.name().unwrap_or_default();
             it.children().is_some_and(|it| !it.is_empty())
                 || it.type_type() == ipc::Type::FixedSizeBinary
-                || is_passed_over(it.name().unwrap_or_default())
+                || is_passed_over(name)
+                || (extension_of(it) == Some(super::extensions::JSON) && fills_number(name))
         })
+}
+
+fn extension_of(field: ipc::Field<'_>) -> Option<&str> {
+    let mut metadata = field.custom_metadata().into_iter().flatten();
+    (metadata.find(|it| it.key() == Some(super::extensions::NAME_KEY)))?.value()
 }
 
 fn malformed(reason: impl Display) -> Rejection {
@@ -182,9 +190,7 @@ impl Header {
         )?;
         let field = |(field, column): (ipc::Field, usize)| {
             let mismatch = |found| Rejection::mismatch(&stream.columns[column], found).at_row(0);
-            let mut metadata = field.custom_metadata().into_iter().flatten();
-            let extension = metadata.find(|it| it.key() == Some(super::extensions::NAME_KEY));
-            super::extensions::check(extension.and_then(|it| it.value())).map_err(mismatch)?;
+            super::extensions::check(extension_of(field)).map_err(mismatch)?;
             let unsupported = || format!("an unsupported kind of {:?} array", field.type_type());
             let source = SourceColumn::of(field).ok_or_else(|| mismatch(unsupported()));
             source.map(|it| (column, it))
