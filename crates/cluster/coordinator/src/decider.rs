@@ -58,6 +58,8 @@ struct LastEvents {
     cut: Duration,
     /// The time between the last two.
     cuts_apart: Duration,
+    /// Whether the last came early to complete a commit. The next then keeps its usual time.
+    cut_was_early: bool,
     /// A claim or a decision took effect.
     decision: Duration,
     membership_change: Duration,
@@ -210,6 +212,8 @@ impl Decider {
             && histories::are_all_ours(&self.state, &self.liveness)
             && let Some(mut cut) = cuts::next(&self.state, &self.liveness, &self.positions)
         {
+            self.last.cut_was_early = self.entered.would_complete(&self.state, &self.positions)
+                && now < self.last.cut + cuts::default_interval(&self.state);
             let entered = self.entered.restrain(&self.state, &mut cut);
             cut.hold.stride = Arc::new(self.striding.next(&self.state, &self.policy, now));
             if changes.is_empty() {
@@ -267,7 +271,9 @@ impl Decider {
 
     fn next_cut_at(&self) -> Duration {
         let busy = self.policy.cut_interval.unwrap_or_else(|| {
-            match self.entered.would_complete(&self.state, &self.positions) {
+            match self.last.cut_was_early
+                || self.entered.would_complete(&self.state, &self.positions)
+            {
                 true => cuts::interval_for_commit(&self.state, self.last.cuts_apart),
                 false => cuts::default_interval(&self.state),
             }

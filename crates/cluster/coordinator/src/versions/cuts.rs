@@ -79,8 +79,8 @@ pub fn default_interval(state: &ControlState) -> Duration {
     )
 }
 
-/// The time until a cut that completes a commit, if the last two cuts were `apart`. Its client and the readers of
-/// its relations wait for that. So where versions are cheap, two may share the usual time between them.
+/// The time until a cut that completes a commit, and until the one after, if the last two cuts were `apart`. Its client
+/// and the readers of its relations wait for that. So where versions are cheap, two may share the usual time between them.
 pub fn interval_for_commit(state: &ControlState, apart: Duration) -> Duration {
     let for_workers = TIME_FOR_WORKERS.mul_f64((state.layout.workers.len() as f64).sqrt());
     match default_interval(state) {
