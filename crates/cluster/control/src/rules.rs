@@ -25,6 +25,8 @@ pub struct Rules {
     pub eras_wait: bool,
     /// Whether a recovery that falls back on a living cell leaves its grid to be resynced again. Format 27 did not.
     pub resyncs_returned_cells: bool,
+    /// Whether a view that is younger than a sink's place keeps its oldest checkpoint for that sink. Format 27 kept none.
+    pub pins_for_successors: bool,
     /// A logged hold expires after this many versions. A gateway that still needs it renews it much
     /// sooner.
     pub hold_lifetime: Version,
@@ -70,6 +72,7 @@ impl Rules {
             eras_wait: true,
             ids_skipped_after_loss: 1 << 16,
             resyncs_returned_cells: true,
+            pins_for_successors: true,
             recent_gap_micros: Some(10_000_000),
             ..Self::default()
         }
@@ -85,6 +88,7 @@ impl Default for Rules {
             eras_wait: false,
             ids_skipped_after_loss: 0,
             resyncs_returned_cells: false,
+            pins_for_successors: false,
             hold_lifetime: 256,
             max_dependent_lag: 1024,
             max_skipped: 40,

@@ -189,11 +189,18 @@ impl ControlState {
         providers.into_iter().flat_map(with_sources).collect()
     }
 
-    /// The checkpoints that sinks may need, though there are newer ones.
+    /// The checkpoints that sinks may need, though there are newer ones. A view that has replaced another may have
+    /// none from before its sink's place. The sink will still come to its versions, so it keeps its oldest.
     pub(crate) fn checkpoints_for_sinks(&self) -> impl Iterator<Item = (ViewId, Version)> {
         let newest = self.checkpoints.newest_version(Subject::Partitions);
-        (self.retraceable(newest.unwrap_or(0)).into_iter())
-            .filter_map(|(view, next)| Some((view, self.checkpoint_before(view, next)?.version)))
+        let pin = |(view, next)| {
+            let oldest = (self.checkpoints.of(Subject::View(view)).next())
+                .filter(|_| self.rules.pins_for_successors);
+            Some((view, self.checkpoint_before(view, next).or(oldest)?.version))
+        };
+        self.retraceable(newest.unwrap_or(0))
+            .into_iter()
+            .filter_map(pin)
     }
 
     /// Whether some sink may need input that no recovery would.
@@ -208,6 +215,55 @@ impl ControlState {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::{CheckpointChange, Command, Rules, ViewCheckpoint};
+
+    /// The checkpoint from which a view can be retraced at its first version, after its sink has stayed before that.
+    fn kept_for_a_sink_that_is_behind(rules: Rules) -> Option<Version> {
+        const FIRST: Version = 10;
+        let mut state = ControlState::default();
+        state.rules = rules;
+        for sql in [
+            "CREATE STREAM s (k INT)",
+            "CREATE MATERIALIZED VIEW v AS SELECT k FROM s",
+            "CREATE SINK pager FROM v WITH (webhook = 'http://localhost/')",
+        ] {
+            let Command::Define(definitions) = state.compile(sql) else {
+                unreachable!("it is a definition");
+            };
+            state.define(definitions).unwrap();
+        }
+        let view = state.catalog.view("v").unwrap().id;
+        let saved = Arc::new(ViewCheckpoint {
+            saved_by: None,
+            plan: Arc::default(),
+            manifests: Vec::new(),
+            attachable: BTreeSet::new(),
+            bytes: 0,
+        });
+        for version in 1..2 * FIRST {
+            state.extend_trail(&Cut {
+                version,
+                ..Cut::default()
+            });
+            let views = BTreeMap::from_iter((version >= FIRST).then(|| (view, saved.clone())));
+            state.change_checkpoints(CheckpointChange::Complete {
+                checkpoint: Checkpoint {
+                    version,
+                    views,
+                    ..Checkpoint::default()
+                },
+                unchanged: crate::Unchanged::default(),
+                failures: BTreeMap::new(),
+            });
+        }
+        Some(state.checkpoint_before(view, FIRST)?.version)
+    }
+
+    #[test]
+    fn a_successor_keeps_a_checkpoint_for_a_sink_that_has_yet_to_reach_it_except_in_format_27() {
+        assert_eq!(kept_for_a_sink_that_is_behind(Rules::current()), Some(10));
+        assert_eq!(kept_for_a_sink_that_is_behind(Rules::default()), None);
+    }
 
     /// A known issue. See journal/bug-retracing-given-up.md.
     #[test]
