@@ -662,6 +662,8 @@ These twelve explain most of the design. Read them in this order.
 - [Senders were told to drop good samples, and scrapes lost labels](bug-dropped-samples.md)
 - [A sink's repeats and refusals harmed other changes](bug-repeats-and-refusals.md)
 - [Sinks gave up versions that could have been retraced](bug-retracing-given-up.md)
+- [A sink that was behind at a replacement lost later versions](bug-sink-behind-a-replacement.md)
+- [The sinks of a stopped table sent its wrong rows](bug-stopped-tables-sinks.md)
 - [A new sink announced rows that its own commit had deleted](bug-sink-saw-half-a-commit.md)
 - [A gateway that woke made its sinks lose and repeat changes](bug-woken-gateway-and-its-sinks.md)
 - [A new sink's first rows could be dated a version late](bug-first-rows-dated-late.md)

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use skewproof_control::{ControlState, Version, ViewId};
 use skewproof_net::lock;
+use skewproof_query::Sink;
 use skewproof_serve::Unavailable;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -109,6 +110,12 @@ fn first_readable(state: &ControlState, provider: ViewId, from: Version) -> Opti
     Some(from.max(grid.from)).filter(|it| *it <= state.head() && has_all_records)
 }
 
+/// Whether the present view of `sink` has been proved wrong.
+pub(super) fn is_stopped(state: &ControlState, sink: &Sink) -> bool {
+    let source = state.sink_source(sink, Version::MAX);
+    source.is_some_and(|it| state.distrusted_under(it.rows.view.id).is_some())
+}
+
 impl Follower {
     async fn run(mut self) {
         let (control, key) = (self.sinks.client.0.control.clone(), self.rounds.key);
@@ -155,7 +162,7 @@ impl Follower {
         let from = if is_stuck { state.head() } else { version };
         let readable = first_readable(state, self.rounds.key.0, from);
         if readable != Some(version) {
-            return self.skip_to(readable);
+            return self.skip_to(state, readable);
         }
         lock(&self.door.state).0 = version;
         match version < self.read + MAX_PASSED && self.rounds.can_pass(state, version) {
@@ -187,11 +194,16 @@ impl Follower {
         readers.for_each(|it| it.note_read(version));
     }
 
-    /// Has the versions before `readable` retraced. The cursor of a replaced view does not wait for one.
-    fn skip_to(&mut self, readable: Option<Version>) -> bool {
+    /// Has the versions before `readable` retraced. The cursor of a replaced view does not wait for one, unless
+    /// the view that has taken its place is stopped too.
+    fn skip_to(&mut self, state: &ControlState, readable: Option<Version>) -> bool {
         let mut has_skipped = false;
         for cursor in self.rounds.cursors() {
-            let ends = [readable, cursor.source.until.checked_add(1)];
+            let replaced = cursor.source.until.checked_add(1);
+            let ends = [
+                readable,
+                replaced.filter(|_| !is_stopped(state, &cursor.sink)),
+            ];
             if let Some(end) = (ends.into_iter().flatten().min()).filter(|it| *it > cursor.next) {
                 self.sinks.missed.add(cursor.skip_to(end));
                 has_skipped = true;

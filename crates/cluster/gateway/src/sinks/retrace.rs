@@ -3,8 +3,8 @@
 //!
 //! The sinks of one provider share a stand-in. If its router is lost, they go on in a new one from where they are.
 //!
-//! **Invariant:** a version is given up only if a stand-in that began there has failed. One that fails later may
-//! only have outlived what it began from, or its time.
+//! **Invariant:** a version is given up only if a stand-in that began there has failed, or its rows are wrong for good.
+//! One that fails later may only have outlived what it began from, or its time.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, OnceLock};
@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Sinks;
 use super::feed::Cursor;
+use super::live::is_stopped;
 use super::round::{Rounds, key_of, policies};
 use crate::records::Errand;
 
@@ -91,6 +92,12 @@ impl Sinks {
                     self.missed.add(cursor);
                 } else if state.footstep(cursor.next).is_none() {
                     cursor.give_up(Some("they are too long ago".into()));
+                } else if let Some((_, why)) = state.distrusted_under(rounds.key.0)
+                    && !is_stopped(&state, &cursor.sink)
+                {
+                    cursor.give_up(Some(format!(
+                        "their view was stopped and then replaced: {why}"
+                    )));
                 } else if end <= cursor.source.until
                     && !(cursor.next..=end).any(|it| rounds.may_change(&state, it))
                 {
