@@ -195,3 +195,23 @@ fn a_view_that_reads_both_streams_of_a_rotation_may_give_up_the_old_one() {
         &["SELECT max(n) AS c FROM s", "SELECT max(n) AS c FROM s AS new"],
     );
 }
+
+#[test]
+fn a_file_moves_no_view_to_whatever_has_taken_the_name_of_a_view_that_it_read() {
+    for kind in ["view", "materialized view"] {
+        for alias in ["", "x"] {
+            let query = |of: &str| format!("SELECT max(n) AS c FROM {of} {alias}");
+            let script = format!(
+                "CREATE STREAM older (n INT); CREATE STREAM s (n INT); CREATE {kind} p AS SELECT n FROM s;
+                 CREATE VIEW v AS {}; ALTER STREAM s RENAME TO s_2026; ALTER {kind} p RENAME TO p_2026;
+                 CREATE STREAM s (n INT); CREATE {kind} p AS SELECT n FROM s",
+                query("p")
+            );
+            check(
+                &script,
+                &[&query("p")],
+                &[&query("older"), &query("p_2026").replace("max", "min")],
+            );
+        }
+    }
+}

@@ -7,10 +7,10 @@ use std::ops::ControlFlow;
 
 use sqlparser::ast::{self, SelectItem, SetExpr, TableFactor};
 
-use super::Catalog;
 use super::meaning::Meaning;
 use super::readers::redirect;
 use super::unedited::{Pins, Sources, pin_of};
+use super::{Catalog, Steps};
 use crate::definition::ViewDefinition;
 use crate::syntax::quoted;
 use crate::{SqlError, Stream, syntax, walk};
@@ -130,7 +130,7 @@ impl ast::VisitorMut for Hiding<'_> {
     }
 }
 
-/// A renaming of a stream or a table that the `stored` view reads, if `file` has the earlier name where the view does
+/// A renaming of a relation that the `stored` view reads, if `file` has the earlier name where the view does
 /// not, and nothing shows that it knows the present one.
 fn missed_new_name(
     catalog: &Catalog,
@@ -138,18 +138,22 @@ fn missed_new_name(
     file: &ViewDefinition,
 ) -> Option<Renaming> {
     let (before, after) = (Sources::of(&stored.query), Sources::of(&file.query));
-    let earlier_names = |stream: &Stream| {
-        // Format 27 kept no names. But it left a mark in the text, with the alias by which the file knows the stream.
-        let marks = (before.redirected.iter())
-            .filter(|(of, _)| *of == stream.name && stream.past.names.is_empty());
+    let earlier_names = |now: &String| {
+        let stream = catalog.stream(now);
+        let recorded = stream.map_or(&[][..], |it| &it.past.names);
+        // Views keep no names, nor did format 27. But a renaming leaves a mark in the text, with the alias by which
+        // the file knows the relation. An edit that gives that alias to an older relation is taken at its word.
+        let marks = (before.redirected.iter()).filter(|(of, _)| of == now && recorded.is_empty());
         let aliases = BTreeSet::from_iter(marks.map(|(_, alias)| alias));
-        let marked = (after.aliases.iter())
-            .filter(|(of, alias)| aliases.contains(alias) || aliases.contains(of));
-        let names = stream.past.names.iter().chain(marked.map(|(of, _)| of));
-        Vec::from_iter(names.filter(|it| **it != stream.name).cloned())
+        let id = |name: &str| catalog.find(name).map(|(_, id)| id);
+        let marked = after.aliases.iter().filter(|(of, alias)| {
+            aliases.contains(of)
+                || aliases.contains(alias) && (stream.is_some() || id(of) > id(now))
+        });
+        let names = recorded.iter().chain(marked.map(|(of, _)| of));
+        Vec::from_iter(names.filter(|it| *it != now).cloned())
     };
-    let streams = before.names.iter().filter_map(|it| catalog.stream(it));
-    let earlier = BTreeMap::from_iter(streams.map(|it| (&it.name, earlier_names(it))));
+    let earlier = BTreeMap::from_iter(before.names.iter().map(|it| (it, earlier_names(it))));
     let is_stale = |old: &&String| {
         let mut uses = after.aliases.difference(&before.aliases);
         let has_passed_on = earlier.get(old).is_some_and(|it| !it.is_empty());
