@@ -415,6 +415,7 @@ These twelve explain most of the design. Read them in this order.
 - [Three valid inputs were refused](bug-three-needless-refusals.md)
 - [`apply` emptied a view after a renaming, and passed over an edit](bug-apply-across-folders.md)
 - [Stale files still moved their views](bug-stale-files-with-edits.md)
+- [A dump put a topic's values in the wrong column](bug-dump-reused-name.md)
 - [The console's lists collapsed under skew, and its counts were wrong](bug-console-under-skew.md)
 
 ### Fixed: input and writes

@@ -2,6 +2,9 @@
 
 from pathlib import Path
 
+import psycopg
+import pytest
+
 from support.harness import Cluster, Kafka
 from support.topics import Topic
 
@@ -35,3 +38,16 @@ def test_a_dump_has_former_names_and_a_view_with_a_companions_name(tmp_path: Pat
         assert dump(cluster)[0] == dumped[0]
         cluster.sql("ALTER STREAM s RENAME amount TO last")
         assert '"last" = "n"' in dump(cluster)[0]
+
+
+def test_a_dump_fills_no_column_that_has_taken_a_renamed_ones_name(tmp_path: Path, kafka: Kafka) -> None:
+    topic = Topic(kafka, 1)
+    with Cluster(tmp_path, workers=1) as cluster:
+        cluster.sql(f"CREATE STREAM s (cents INT) WITH (kafka_topic = '{topic.name}', kafka_brokers = '{kafka.bootstrap}')")
+        cluster.sql("ALTER STREAM s RENAME cents TO amount; ALTER STREAM s ADD cents INT")
+        [dumped] = dump(cluster)
+        assert needed(cluster, [dumped]) == []
+        cluster.sql("DROP STREAM s CASCADE")
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState, match='"cents" has been the name of two columns'):
+            cluster.sql(dumped)
+        cluster.sql(dumped.replace("WITH (", "WITH (start = 'latest', "))

@@ -118,6 +118,7 @@ impl Client {
         if let Some(stream) = &defined.stream {
             stream.check_captured_version()?;
             stream.check_declarations(None)?;
+            stream.check_former_names()?;
         }
         let topic = (defined.stream.as_ref()).and_then(|stream| stream.topic.clone());
         let topic = match defined.sink.as_ref().map(|it| &it.destination) {

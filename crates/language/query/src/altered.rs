@@ -12,7 +12,7 @@ use arrow::array::{RecordBatch, new_null_array};
 use arrow::datatypes::{DataType, Field, Fields, Schema};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, DELETED, Element, Stream, Type};
+use crate::{Column, DELETED, Element, SqlError, Stream, TopicStart, Type};
 
 /// The key under which an Arrow field names its slot. The `input` crate reads it.
 const SLOT: &str = "slot";
@@ -118,6 +118,20 @@ impl Stream {
                 .into_iter()
                 .find(|it| self.has_named_another(*slot, it))
         })
+    }
+
+    /// Fails if this new stream would read a topic's older messages by a name that was another column's then.
+    pub fn check_former_names(&self) -> Result<(), SqlError> {
+        let reads_old = (self.topic.as_ref()).is_some_and(|it| it.start == TopicStart::Earliest);
+        let Some(name) = self.name_with_two_meanings().filter(|_| reads_old) else {
+            return Ok(());
+        };
+        let why = format!(
+            "\"{name}\" has been the name of two columns of \"{}\", so the topic's older messages would fill the \
+             wrong one; if it has no such messages left, take that name out of former_names",
+            self.name
+        );
+        Err(SqlError::new("55000", why))
     }
 
     /// Whether a column's name has also been another's, so that a topic's old messages may mean that one.

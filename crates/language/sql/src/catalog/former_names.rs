@@ -9,13 +9,19 @@ use crate::{SqlError, Stream, syntax, tokens};
 
 pub(crate) const FORMER_NAMES: &str = "former_names";
 
-/// The statement that would create `stream` with the names that it now reads by.
+/// The statement that would create `stream` with the names that its columns have had. If one of them has meant two
+/// columns, [`Stream::check_former_names`] refuses that statement.
 pub(super) fn with_former_names(stream: &Stream) -> Result<String, SqlError> {
     let mut items = Vec::new();
     for (at, column) in stream.columns.iter().enumerate() {
-        let newest_first = Vec::from_iter(stream.former_names(at));
-        let item = |former: &str| format!("{} = {}", quoted(&column.name), quoted(former));
-        items.extend(newest_first.into_iter().rev().map(item));
+        let own = stream
+            .past
+            .renamed
+            .iter()
+            .filter(|it| it.0 == stream.slot(at));
+        items.extend(
+            own.map(|(_, former)| format!("{} = {}", quoted(&column.name), quoted(former))),
+        );
     }
     if items.is_empty() {
         return Ok(stream.sql.clone());
