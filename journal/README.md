@@ -327,6 +327,7 @@ These twelve explain most of the design. Read them in this order.
 - [A restore wrote entries where they did not belong](bug-restore-out-of-place.md)
 - [A commit went on after a hang-up that waited behind a pipeline](bug-hang-up-behind-a-pipeline.md)
 - [A hedged batch was saved again, in the next relation of its name](bug-hedged-copy-enters-new-table.md)
+- [After a restore, records were called saved because another stream had their numbers](bug-relation-after-a-restore.md)
 - [Lifting a halt lost a view](bug-lift-loses-a-view.md)
 - [After a second lifted halt, a stream's records were acknowledged and discarded](bug-fence-outlives-its-announcement.md)
 - [After a lifted halt, a sink skipped versions without a gap](bug-lift-silences-sinks.md)

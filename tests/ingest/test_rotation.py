@@ -135,6 +135,18 @@ def test_a_batch_that_names_its_relation_enters_no_other(cluster: Cluster) -> No
     assert cluster.sql(BOTH.format("named")) == [("old", 0), ("new", 1)]
 
 
+@pytest.mark.parametrize("kind", ["STREAM", "TABLE"])
+def test_a_rotated_relation_answers_for_its_numbers_after_it_is_altered(cluster: Cluster, kind: str) -> None:
+    name = f"altered_{kind.lower()}"
+    cluster.sql(f"CREATE {kind} {name} (n INT)")
+    _, old, _ = post(cluster, name, 0)
+    cluster.sql(f"ALTER {kind} {name} RENAME TO {name}_old; CREATE {kind} {name} (n INT)")
+    for change in "ADD m INT", "RENAME m TO o", "DROP o", f"RENAME TO {name}_older":
+        cluster.sql(f"ALTER {kind} {name}_old {change}")
+        status, _, said = post(cluster, name, 0, f"&relation={old}")
+        assert (status, said.get("duplicates")) == (200, 1), change
+
+
 def test_a_late_copy_stays_out_of_a_stream_that_has_got_its_name_back(cluster: Cluster) -> None:
     swap = "ALTER STREAM back RENAME TO x; ALTER STREAM back_old RENAME TO back; ALTER STREAM x RENAME TO back_old"
     cluster.sql("CREATE STREAM back (n INT); CREATE STREAM back_old (n INT)")

@@ -1,19 +1,22 @@
 """A backup taken under load restores one exact version, and one that is damaged or unfinished is refused."""
 
 import itertools
+import json
 import re
 import shutil
 import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
+from http.client import HTTPConnection
+from urllib.parse import urlsplit
 
 import pytest
 
 from support import stored_work
 from support.checkpoints import Counts, content, objects, s3  # noqa: F401
-from support.harness import BINARY, PATIENCE, Cluster, eventually, ndjson, patiently
+from support.harness import BINARY, NDJSON, PATIENCE, Cluster, eventually, ndjson, patiently
 
 FLAGS = ["--checkpoint-interval-ms", 300, "--input-partitions", 2]
 BATCH = 100
@@ -38,6 +41,20 @@ def define(cluster, options="WITH (retention = '1 second')"):
 
 def send(cluster, batch):
     cluster.produce("s", "p", batch * BATCH, ndjson({"n": batch * BATCH + n} for n in range(BATCH)))
+
+
+def post(cluster, n, query=""):
+    """Sends `s` the record with the number `n`. Returns the status, and the relation that the answer names."""
+
+    def attempt():
+        with closing(HTTPConnection(urlsplit(cluster.http_urls[0]).netloc, timeout=PATIENCE)) as connection:
+            path = f"/v1/streams/s/records?producer=p&sequence={n}{query}"
+            connection.request("POST", path, ndjson([{"n": n}]), {"Content-Type": NDJSON})
+            answer = connection.getresponse()
+            relation = answer.getheader("Skewproof-Relation") or json.load(answer).get("relation")
+            return answer.status not in (429, 503) and (answer.status, str(relation))
+
+    return eventually(attempt)
 
 
 def await_batches(cluster, batches):
@@ -257,3 +274,32 @@ def test_the_first_backup_that_succeeds_after_a_loss_in_the_store_is_whole(tmp_p
         backup = [BINARY, "backup", "--cluster", cluster.directory / "cluster.json", "--to", tmp_path / "backups"]
         eventually(lambda: subprocess.run(backup).returncode == 0)
     check_restored(tmp_path, counts)
+
+
+@pytest.mark.parametrize("since", ["rotated", "swapped"])
+def test_a_producer_that_knows_the_originals_later_names_loses_nothing(tmp_path, since):
+    """The relation that it names is another stream in the restored cluster, and there its numbers are taken."""
+    other = "CREATE STREAM other (n INT)"
+    changes = {
+        "rotated": "ALTER STREAM s RENAME TO old; CREATE STREAM s (n INT)",
+        "swapped": "ALTER STREAM s RENAME TO old; ALTER STREAM other RENAME TO s",
+    }
+    with Cluster(tmp_path / "first", *FLAGS, workers=1) as cluster:
+        cluster.sql("CREATE STREAM s (n INT)")
+        if since == "swapped":
+            cluster.sql(other)
+        back_up(cluster, tmp_path / "backups")
+        cluster.sql(changes[since])
+        _, named = post(cluster, 0)
+    run("restore", "--from", tmp_path / "backups", "--dir", tmp_path / "second")
+    with Cluster(tmp_path / "second", *FLAGS, workers=1) as cluster:
+        if since == "rotated":
+            cluster.sql(other)
+        cluster.produce("other", "p", 0, ndjson({"n": n} for n in range(2)))
+        # Only a stream that has a fence is asked for its numbers.
+        cluster.sql("ALTER STREAM other RENAME n TO m")
+        cluster.await_rows("SELECT count(*) FROM other", [(2,)])
+        status, current = post(cluster, 1, f"&relation={named}")
+        assert status == 409
+        assert post(cluster, 1, f"&relation={current}") == (200, current)
+        cluster.await_rows("SELECT n FROM s", [(1,)])

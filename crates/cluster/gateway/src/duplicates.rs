@@ -30,6 +30,7 @@ impl Client {
 
     /// Whether the stream with this id, which has been renamed from `name`, has all the numbers of `request`. If not,
     /// no copy that was sent under that name will ever enter it. One that was dropped under that name has nothing.
+    /// Nor has one that never had the name: the sender has its id from a cluster that this one was restored from.
     pub async fn has_saved(
         &self,
         (stream, name): (u64, &str),
@@ -41,13 +42,17 @@ impl Client {
             let state = self.0.control.until(|it| !has_fences(it)).await;
             let (producer, count) = (request.producer(), state.input_partitions().unwrap_or(1));
             let homes = match state.catalog.streams().find(|it| it.id == stream) {
-                Some(known) => vec![home_of(&state, known, producer, count)],
+                Some(known)
+                    if known.name == name || known.past.names.iter().any(|it| it == name) =>
+                {
+                    vec![home_of(&state, known, producer, count)]
+                }
                 // It may have been a table that keeps all its producers in one partition.
                 None if state.fences.was_renamed(stream, name) => Vec::from(
                     [producer, &Producer::ALL]
                         .map(|it| partition_of(&state.catalog.seed(), stream, it, count)),
                 ),
-                None => Vec::new(),
+                _ => Vec::new(),
             };
             let ask = |partition: u32| {
                 let read = state.newest_position(partition).offset;
