@@ -579,6 +579,7 @@ These twelve explain most of the design. Read them in this order.
 - [Starting 22415ca5 on upgraded data destroyed its checkpoints](bug-older-release-returns.md)
 - [A control log of 22415ca5 replayed to another state](bug-replay-of-released-logs.md)
 - [Five ways in which a backup failed its owner](bug-backups-with-one-weak-file.md)
+- [`deploy` wrote units whose nodes refused their brokers](bug-deploy-accepts-open-brokers.md)
 - [One planned stop lost a table whose workers all had good copies](bug-move-evicts-its-receiver.md)
 - [An upgrade lost every definition after a replacement](bug-replayed-replacement.md)
 - [A cell that a recovery fell back on lost all its rows of another view](bug-returned-cell-loses-rows.md)

@@ -78,6 +78,20 @@ def test_a_mistake_is_named_and_nothing_is_written(tmp_path, right, wrong, compl
     assert not (tmp_path / "units").exists()
 
 
+@pytest.mark.parametrize(
+    "remedy", ["", ', credentials = "/etc/keys"', ', kafka-settings = "/etc/tls"', ", allow-unauthenticated-network = true"]
+)
+def test_brokers_beyond_loopback_need_authentication(tmp_path, remedy):
+    """The nodes themselves listen only on loopback, and the files that they name are not on this machine."""
+    description = f"""
+        program = "/usr/local/bin/skewproof"
+        settings = {{ kafka = "0.0.0.0:1", checkpoints = "/mnt/store" {remedy} }}
+        machines = [{{ hosts = ["127.0.0.1"], coordinator = true, gateway = true, routers = 1, workers = 1 }}]"""
+    outcome = deploy(tmp_path, description)
+    assert ("refusing to use Kafka at 0.0.0.0:1" in outcome.stderr) == (not remedy)
+    assert (outcome.returncode == 0) == (tmp_path / "units").exists() == bool(remedy)
+
+
 class Service:
     """A unit, run as systemd would run it."""
 

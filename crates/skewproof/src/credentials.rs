@@ -234,6 +234,14 @@ impl Security {
         Ok(brokers)
     }
 
+    /// Refuses what [`Self::brokers`] would, as far as that needs no file, since those are on a node's own machine.
+    pub fn check_brokers(&self, addresses: &str) -> Result<()> {
+        if self.credentials.is_none() && self.kafka_settings.is_none() {
+            self.brokers(addresses.into())?;
+        }
+        Ok(())
+    }
+
     /// Warns each day once the node's certificate is about to expire.
     pub fn watch_expiry(&self) -> Result<()> {
         let Some(folder) = self.folder() else {

@@ -275,6 +275,7 @@ impl Node<'_> {
         });
         if let Command::Node(args) = parsed? {
             args.check_addresses()?;
+            args.check_brokers()?;
         }
         Ok(format!("{} {}", start.join(" "), flags.join(" \\\n    ")))
     }

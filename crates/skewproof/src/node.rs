@@ -250,6 +250,14 @@ impl Args {
             .try_for_each(|address| self.security.check_listening_on(address.ip()))
     }
 
+    /// Refuses brokers that it would not use for its log.
+    pub fn check_brokers(&self) -> Result<()> {
+        match (self.role, &self.log.kafka) {
+            (Role::Worker | Role::Log, _) | (_, None) => Ok(()),
+            (_, Some(addresses)) => self.security.check_brokers(addresses),
+        }
+    }
+
     fn source_topics(&self) -> Result<Topics> {
         let default_brokers = match (self.source_kafka.clone(), self.log.kafka.clone()) {
             (Some(own), _) => Some(Brokers::new(own, self.source_kafka_settings.as_deref())?),
