@@ -21,5 +21,6 @@
 | with exact conflicts and readers, but the old ways to commit | 0 to 39 | 8, 9 and 14 in three runs. Those that were read all had a commit that landed after its client's look. |
 | with [one way to commit](announced-commits.md) too | 0 to 39 | 0 |
 | the same | 1,000 to 1,199 | 0 |
+| with [soundings](bug-hang-up-behind-a-pipeline.md), and the fix for empty reloads | 5,000 to 5,199 | 0 |
 
-**What it leaves out.** The program of the last two rows still had [the bug of empty reloads](bug-empty-reload-unchecked.md), so a rare case can pass 240 rounds. Sinks, killed nodes, hedged batches, an append that the log repeats, and very large commits each have tests of their own. Only keyed tables are updated. Streams, keyless tables and versioned ones are only added to. `SKEWPROOF_COMMIT_SEEDS=1000-1200` tries other seeds.
+**What it leaves out.** The program of the third and fourth rows still had [the bug of empty reloads](bug-empty-reload-unchecked.md), so a rare case can pass 240 rounds. Sinks, killed nodes, hedged batches, an append that the log repeats, and very large commits each have tests of their own. Only keyed tables are updated. Streams, keyless tables and versioned ones are only added to. `SKEWPROOF_COMMIT_SEEDS=1000-1200` tries other seeds.

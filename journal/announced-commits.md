@@ -49,6 +49,18 @@ Medians of 60 statements, and rates over 4 s, on two workers with the embedded l
 | a read of another table meanwhile | 3.3 ms | 4.8 ms |
 
 A producer's records take no further entry or trip, and pay one look at the list of announcements in place of one at the abandoned commits.
+We later measured them, with [fences](fences.md) and every other change since 7deaab8c. Sixteen numbered producers sent 100,000 records a second to `peaks` on two workers, while a probe posted a record and read it from a small view.
+These are three runs of each in turn, for 15 s, with development builds on a host that had three times as many running threads as cores.
+
+| | 7deaab8c | then |
+|---|---|---|
+| gateway, µs of CPU time for each record | 2.78, 2.89, 2.80 | 2.67, 2.79, 2.96 |
+| log, router and coordinator | 5.29, 5.38, 5.22 | 5.60, 5.72, 6.04 |
+| workers | 0.90, 1.07, 0.87 | 1.05, 1.00, 0.98 |
+| from posting to reading, median ms | 44, 38, 39 | 33, 31, 32 |
+| the same, 90th percentile | 56, 52, 50 | 46, 43, 42 |
+
+So records are fresher, and cost a gateway the same. All nodes together took 2 to 12% more CPU time, and we have not found what for.
 
 Three paths became one. The source gained about 1,100 lines and lost about 700. The stored format is 28: there are three new commands, one new change, and defaulted fields that logs of format 27 never set.
 A client that closes its connection without waiting for the answer, even by half, now commits nothing.
@@ -57,7 +69,7 @@ One test changed. `test_a_commit_whose_client_hung_up_keeps_its_turn` required s
 
 ## What remains
 
-- If a pooler or a cut link hides the hang-up, the commit goes on, and no waiting time makes a look safe. The gateway cannot tell that client from a patient one, and a paused gateway may not even have read the `COMMIT` yet. The manual gives a way for the client to fence its own attempts.
+- If a pooler or a cut link hides the hang-up, the commit goes on, and no waiting time makes a look safe. The gateway cannot tell that client from a patient one, and a paused gateway may not even have read the `COMMIT` yet. The manual gives a way for the client to fence its own attempts. The 10 s that 7deaab8c promised did not hold there either: with a paused gateway, both programs showed no row after 12 s, and the row once it woke.
 - A long pipeline hid it too, until commits [sounded their clients](bug-hang-up-behind-a-pipeline.md).
 - A view that is being built, and a change of a table's columns, take effect long after they are decided. Other sessions do not wait for them.
 - [Commits that build views](commits-that-build-views.md) still have steps.
