@@ -503,6 +503,7 @@ These twelve explain most of the design. Read them in this order.
 - [`skewproof.checkpoints` showed no error while a view had no saved copy](bug-healthy-before-checked.md)
 - [Beside a full disk, long reads never ended](bug-full-disk-restarts-reads.md)
 - [A recovery that had attached a damaged segment never ended](bug-recovery-waits-for-a-lost-segment.md)
+- [`history_from` was too early after a pause in the versions](bug-history-from-too-early.md)
 - [One worker's hung disk stopped all input](bug-hung-disk-stops-input.md)
 - [Space was never freed at the limit on frozen rows](bug-full-frozen-limit.md)
 - [A read waited a minute for a lost second copy](bug-gone-copy.md)

@@ -233,6 +233,7 @@ impl ControlState {
     /// Where `view` starts, if its first build begins now.
     pub(crate) fn start_of(&self, deployment: &Deployment) -> Start {
         let (view, skips_trimmed) = (&deployment.view, self.skips_trimmed(deployment));
+        let now = self.next_time_micros();
         let origin = self.retention.origin_for(Some(view.id));
         let trimmed = view.logged_streams().filter_map(|stream| {
             let (retention, point) = (stream.retention_micros?, origin?.point);
@@ -240,7 +241,7 @@ impl ControlState {
                 point.has_records_of(stream.id) && self.age_micros(stream.id) > retention;
             let kept = is_trimmed.then(|| retention.max(point.age(self.clock_micros)));
             let since = (stream.past.kept_since_micros).filter(|_| point.has_records_of(stream.id));
-            let kept_earlier = since.map(|since| self.time_micros().saturating_sub(since));
+            let kept_earlier = since.map(|since| now.saturating_sub(since));
             kept.into_iter().chain(kept_earlier).min()
         });
         // What a damaged archive held is gone whatever the retention, so only the log is sure to be whole.
@@ -256,7 +257,7 @@ impl ControlState {
             input_bytes: newest.map_or(0, |newest| input_bytes(view, newest)),
             skips_trimmed,
             complete_since_micros: (trimmed.min().filter(|_| skips_trimmed))
-                .map(|kept| self.time_micros().saturating_sub(kept)),
+                .map(|kept| now.saturating_sub(kept)),
         }
     }
 

@@ -481,3 +481,19 @@ fn a_view_that_starts_after_an_archive_was_lost_says_that_it_lacks_records() {
         .change_checkpoints(CheckpointChange::ArchiveDamaged);
     assert!(since(&world.state) > Some(world.records[0].1));
 }
+
+#[test]
+fn a_views_history_begins_no_earlier_for_a_pause_in_the_versions() {
+    let mut world = World::new("WITH (retention = '3 seconds')");
+    world.send(0);
+    world.checkpoints(10);
+    world
+        .run("CREATE MATERIALIZED VIEW late WITH (history = 'retained') AS SELECT count(*) FROM s");
+    let since = |state: &ControlState| {
+        let late = &state.layout.views[&state.catalog.last_id];
+        state.start_of(late).complete_since_micros.unwrap()
+    };
+    let before = since(&world.state);
+    world.state.clock_micros += 60 * SECOND;
+    assert!(since(&world.state) >= before);
+}
