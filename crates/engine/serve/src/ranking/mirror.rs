@@ -303,3 +303,30 @@ impl Mirror {
         self.ended_when_swept = used - self.vacant.len() - self.live.len();
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The exact sum of a group with these terms, each a coefficient and a basis.
+    fn exact(terms: &[(f64, f64)]) -> Option<i128> {
+        let (mut mirror, mut news) = (Mirror::default(), Formulas::default());
+        let key = Key::from(&[Value::Int(1)][..]);
+        news.bases = (0..).zip(terms.iter().map(|it| it.1)).collect();
+        news.push(
+            &key,
+            &Vec::from_iter((0..).zip(terms.iter().map(|it| it.0))),
+        );
+        mirror.insert(&key);
+        mirror.receive(0, &news, 1);
+        mirror.get(&key)?.exact()
+    }
+
+    #[test]
+    fn a_sum_beyond_a_doubles_digits_is_exact_or_unknown() {
+        let (large, one) = (((1_u64 << 40) as f64, (1_u64 << 20) as f64), (1.0, 1.0));
+        assert_eq!(exact(&[large, one]), Some((1 << 60) + 1));
+        assert_eq!(exact(&[large, one, (-large.0, large.1)]), Some(1));
+        assert_eq!(exact(&[(1.0, EXACT_BELOW), one]), None);
+    }
+}
