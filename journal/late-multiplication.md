@@ -60,7 +60,7 @@ Any followed group outside a threshold is mirrored, however few there are, so th
 
 We planted eleven faults, and those tests caught five. They missed a newly heavy key, a skip bound kept after mirroring, a vanished part's formula, a NULL part's nomination, a replaced cell's terms, and rounding beyond 2^53.
 Tests of their own now catch the middle four. Their first drafts did not, because a search mirrors nothing in a version that brings it no news.
-The first and the last are still not caught. The test of totals beyond a double's digits gives right answers, but apparently never reaches the exact comparison.
+The test of totals beyond a double's digits gives right answers, but apparently never reaches the exact comparison. So `mirror.rs` has its own for that, which was seen to fail with the fault planted. A newly heavy key is still not caught.
 
 ## Smaller changes
 
