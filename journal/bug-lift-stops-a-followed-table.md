@@ -7,5 +7,10 @@
 **The cause.** The `ALTER` had begun a second reading of the topic, which closed the first in the input log. The catalog was back at the first.
 
 **The fix.** A lift looks for closed readings among the input's strays, and moves the table to the next.
+A second tester (a model) showed that this alone made things worse: after a lost `DROP COLUMN`, the column was back, and NULL in the rows that had been copied meanwhile. So the lift also stops the table by name, until its owner resumes it.
 
-**The test.** `test_a_table_goes_on_following_although_a_lost_alter_closed_its_reading`, in [`test_lost_definitions.py`](../tests/recovery/test_lost_definitions.py). It was seen to fail without the fix.
+## What remains
+
+A proof that a table is wrong lives only in the control log. If it is among the lost entries, the table can be read again. Stopping every followed table at a lift would stop healthy ones too. Keeping proofs in the input would cure it, and has not been tried.
+
+**The tests.** The lost proof is an expected failure beside `test_a_table_that_was_copied_under_a_lost_alter_is_stopped_and_goes_on_following`, in [`test_lost_definitions.py`](../tests/recovery/test_lost_definitions.py). That was seen to fail without the fix.

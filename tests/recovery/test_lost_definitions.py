@@ -6,7 +6,10 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
-from support.followed_topics import Changes
+import psycopg
+import pytest
+
+from support.followed_topics import Changes, await_stop
 from support.harness import Cluster, Kafka, eventually
 from support.identity import NO_CHECKPOINTS, await_newer_notes, empty, followers, halt_number, small, stopped
 from support.receivers import serving
@@ -90,7 +93,7 @@ def test_a_sink_that_is_ahead_of_the_versions_announces_a_gap_and_goes_on(tmp_pa
             eventually(lambda: any(it.get("row") == {"k": -1} for it in webhook.arrivals))
 
 
-def test_a_table_goes_on_following_although_a_lost_alter_closed_its_reading(tmp_path: Path, kafka: Kafka) -> None:
+def test_a_table_that_was_copied_under_a_lost_alter_is_stopped_and_goes_on_following(tmp_path: Path, kafka: Kafka) -> None:
     topic = Changes(kafka)
     topic.send([(1, {"v": 1, "w": 1})])
     with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
@@ -100,4 +103,29 @@ def test_a_table_goes_on_following_although_a_lost_alter_closed_its_reading(tmp_
     shutil.copytree(tmp_path / "cluster/log/control-0", tmp_path / "copy")
     with set_back(cluster, tmp_path / "copy", f"ALTER TABLE {table} ADD w INT", f"SELECT FROM {table} WHERE w = 1") as lifted:
         topic.send([(2, {"v": 2, "w": 2})])
+        await_stop(lifted, table, "the control log has lost")
+        lifted.sql(f"ALTER TABLE {table} RESUME")
         lifted.await_rows(f"SELECT * FROM {table} ORDER BY id", [(1, 1), (2, 2)])
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="journal/bug-lift-stops-a-followed-table.md")
+def test_known_issue_a_table_stays_stopped_although_its_proof_was_among_the_lost_entries(tmp_path: Path, kafka: Kafka) -> None:
+    def change(op: str, key: int, value: str, lsn: int) -> tuple[object, object]:
+        return key, {"op": op, "after": {"id": key, "v": value}, "source": {"connector": "postgresql", "ts_ms": lsn, "lsn": lsn}}
+
+    topic = Changes(kafka)
+    topic.send([change("c", 1, "1.5", 1)])
+    with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
+        cluster.sql("CREATE STREAM s (k INT)")
+        table = topic.table(cluster, "id INT PRIMARY KEY, v NUMERIC", "format = 'debezium', decimals = 'digits'")
+        topic.await_copied(cluster, table)
+    shutil.copytree(tmp_path / "cluster/log/control-0", tmp_path / "copy")
+    with small(tmp_path / "cluster", *NO_CHECKPOINTS) as cluster:
+        topic.send([change("u", 1, "NAN", 2)])
+        await_stop(cluster, table, "")
+        topic.await_copied(cluster, table)
+    with set_back(small(cluster.directory, *NO_CHECKPOINTS), tmp_path / "copy", "SELECT 1", "SELECT 1") as lifted:
+        topic.send([change("c", 2, "2.5", 3)])
+        topic.await_copied(lifted, table)
+        with pytest.raises(psycopg.errors.ObjectNotInPrerequisiteState):
+            lifted.sql(f"SELECT * FROM {table}")

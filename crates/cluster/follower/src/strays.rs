@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use skewproof_control::{ControlState, Definition, Entry};
+use skewproof_control::{Command, ControlState, Definition, Entry, Proof};
 use skewproof_input::{
     Guard, Producer, Records, SEQUENCE_LIMIT, Span, TopicNote, Unfinished, unpack,
 };
@@ -22,20 +22,25 @@ impl Control {
         state: &ControlState,
         input: &dyn Log,
     ) -> Result<(), LogError> {
-        let Some(definition) = setting_aside(state, input).await? else {
+        let Some((proofs, definition)) = setting_aside(state, input).await? else {
             return Ok(());
         };
-        let (id, command) = (self.endpoint.unique(), definition.into());
-        self.append(&Entry::Command { id, command }).await
+        // The proofs go first, since a second attempt would find no need for them.
+        for command in (proofs.into_iter().map(Command::Distrust)).chain([definition.into()]) {
+            let id = self.endpoint.unique();
+            self.append(&Entry::Command { id, command }).await?;
+        }
+        Ok(())
     }
 }
 
-/// The definition for that, if `state` needs one. Lost definitions come after its
+/// The definition for that, if `state` needs one, and the tables that it finds to be wrong.
+/// Lost definitions come after its
 /// newest cut, and so do their records.
 async fn setting_aside(
     state: &ControlState,
     log: &dyn Log,
-) -> Result<Option<Definition>, LogError> {
+) -> Result<Option<(Vec<Proof>, Definition)>, LogError> {
     let mut next = (*state.catalog).clone();
     let mut streams = BTreeMap::from_iter(next.streams().map(|it| (it.id, Stream::clone(it))));
     let mut stray_fences = BTreeMap::<u64, u64>::new();
@@ -68,17 +73,32 @@ async fn setting_aside(
             }
         }
     }
+    let reading = |it: &Stream| it.topic.as_ref().map(|it| it.rereads);
+    let mut proofs = Vec::new();
+    for old in state.catalog.streams() {
+        let new = reading(&streams[&old.id]).filter(|it| Some(*it) != reading(old));
+        proofs.extend(new.map(|it| {
+            Proof {
+                relation: old.id,
+                id: u32::MAX - u32::from(it),
+                why: "it has copied its topic under an ALTER that the control log has lost. \
+                  Repeat that ALTER, or make the table again"
+                    .into(),
+            }
+        }));
+    }
     for stream in streams.into_values() {
         next.streams.insert(stream.name.clone(), Arc::new(stream));
     }
     stray_fences.retain(|_, epoch| *epoch > state.fences.epoch());
     let has_strays = next != *state.catalog || !stray_fences.is_empty();
-    Ok(has_strays.then(|| Definition {
+    let definition = has_strays.then(|| Definition {
         stray_fences,
         epoch: state.catalog_epoch,
         change: state.catalog.change_to(&next),
         ..Definition::default()
-    }))
+    });
+    Ok(definition.map(|it| (proofs, it)))
 }
 
 /// The reading of a topic whose numbers these records take for good, if any.
