@@ -320,6 +320,7 @@ These twelve explain most of the design. Read them in this order.
 - [A recovery thawed every row that joins a table](bug-resync-thawed-all.md)
 - [Long texts were left out of pages and of the memory of reads](bug-wide-pages.md)
 - [One answer of a cell could be as large as the whole result](bug-answers-without-a-bound.md)
+- [A subscription to wide rows that kept changing got no version](bug-wide-subscription-starved.md)
 - [Subscriptions with large limits took a worker past its own](bug-watches-without-a-limit.md)
 - [A gateway passed its limit by distinct values and by samples](bug-gateway-counted-too-late.md)
 - [Small HTTP requests took a gateway or a worker past its limits](bug-swollen-requests.md)

@@ -20,7 +20,7 @@ A subscription's tally puts nothing off, since the gateway finishes its followed
 **The tests.** The first two of [`test_wide_answers.py`](../tests/isolation/test_wide_answers.py) were seen to fail without the fix, with the figures above.
 [`wide.rs`](../crates/engine/serve/tests/reads/wide.rs) bounds every answer as rows appear, change and vanish. The random model now also runs with answers that have room for one item.
 
-**The cost.** A subscriber whose rows change by more than 16 MiB in a cell may get several versions in one. A read of long lists passes over its cell's keys once for each page.
+**The cost.** A version whose rows change by more than 16 MiB in a cell [takes several rounds](bug-wide-subscription-starved.md). A read of long lists passes over its cell's keys once for each page.
 
 ## What remains
 

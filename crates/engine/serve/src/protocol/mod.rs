@@ -212,6 +212,9 @@ impl Response {
     }
 }
 
+/// The `rest` of a subscription's answer if some watch has put off groups. No scan stops there.
+pub(crate) const BEHIND: u32 = 0;
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Answer {
     pub reports: Vec<(WatchId, WatchReport)>,

@@ -64,6 +64,26 @@ fn a_subscriptions_wide_rows_come_a_few_at_a_time_as_they_appear_change_and_vani
 }
 
 #[test]
+fn a_subscription_gets_every_version_although_each_fills_many_answers() {
+    for view in VIEWS {
+        let mut world = wide_world(view);
+        let mut reader = world.subscribe(QUERIES[0]);
+        world.publish();
+        reader.read();
+        world.grid.lags = true;
+        world.insert("a", wide_records(0..100, "c"));
+        world.grid.seal(2);
+        for letter in ["d", "e", "f"] {
+            let expected = sorted(world.expected(QUERIES[0]));
+            world.insert("a", wide_records(0..100, letter));
+            world.grid.seal(2);
+            (world.grid.advance(&mut world.standing)).expect("nothing failed");
+            assert!(reader.read() == expected, "it is behind, over {view}");
+        }
+    }
+}
+
+#[test]
 fn a_reads_wide_rows_come_a_few_at_a_time() {
     for view in VIEWS {
         let mut world = wide_world(view);

@@ -22,7 +22,7 @@ use crate::cell::local::Local;
 use crate::cell::share::{NO_ID, Share};
 use crate::cell::watch::Watch;
 use crate::protocol::key_hash::hash_key;
-use crate::protocol::{Answer, Refusal, ScanPage, WatchId, WatchReport};
+use crate::protocol::{Answer, BEHIND, Refusal, ScanPage, WatchId, WatchReport};
 use crate::ranking::{ChangeFilter, Offers};
 use crate::{Key, Set};
 
@@ -259,7 +259,7 @@ impl Responder {
                 self.behind.remove(&id);
             } else if task.is_standing {
                 self.behind.insert(id);
-                task.answer.rest.get_or_insert(u32::MAX);
+                task.answer.rest = Some(BEHIND);
             } else {
                 task.answer.rest = watch.next_place(local);
             }

@@ -12,7 +12,7 @@ use skewproof_query::SqlError;
 use super::Links;
 use crate::protocol::search::Parts;
 use crate::protocol::{
-    DigestChain, PageLength, Refusal, Request, ScanPage, WatchCommand, WatchId, WatchReport,
+    BEHIND, DigestChain, PageLength, Refusal, Request, ScanPage, WatchCommand, WatchId, WatchReport,
 };
 use crate::{Cells, Responses, Set, Unavailable};
 
@@ -82,6 +82,11 @@ impl Links {
         for link in &mut self.links {
             link.is_urgent |= link.rest.is_some();
         }
+    }
+
+    /// Whether some cell has put off groups. More rounds at this version would bring them all.
+    pub fn are_behind(&self) -> bool {
+        self.links.iter().any(|link| link.rest == Some(BEHIND))
     }
 
     /// The version that the cells have been asked about ahead. The next round must be for it.

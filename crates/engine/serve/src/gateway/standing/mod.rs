@@ -15,6 +15,9 @@
 //! other readers wait for the same round. The rounds that complete such a selection's groups are shared out
 //! likewise, so no selection needs its version for long, and cells can let old ones go.
 //!
+//! Groups that a cell has put off do hold it back, as one large answer would. The next version's changes would
+//! put them off again, and their selection might never settle.
+//!
 //! An advance looks only at the *active* selections. The others *rest*: no cell has reported on them,
 //! so their readers learn of the version from the lane's [clock](super::quiet).
 
@@ -310,6 +313,7 @@ impl Standing {
         }
         self.clock.tick(version);
         loop {
+            let mut may_scan = true;
             let is_overdue = rounds >= LEAST_ROUNDS
                 && (waiting.iter()).all(|id| self.selections[id].tracker.is_slow_to_open())
                 && cells.clock().saturating_sub(started) >= MAX_SCAN_TIME;
@@ -319,11 +323,14 @@ impl Standing {
                     return Ok(());
                 }
                 let now = cells.clock();
-                let deadline = *scan_deadline
-                    .get_or_insert_with(|| now + self.scan_time(now.saturating_sub(started)));
-                if now >= deadline && cells.hold_later().is_some() {
+                if scan_deadline.is_none() && !links.are_behind() {
+                    scan_deadline = Some(now + self.scan_time(now.saturating_sub(started)));
+                }
+                let is_late = scan_deadline.is_some_and(|deadline| now >= deadline);
+                if is_late && !links.are_behind() && cells.hold_later().is_some() {
                     return Ok(());
                 }
+                may_scan = !(links.are_behind() && (is_late || scan_deadline.is_none()));
             }
             // A scan that no reader waits for gets only the rounds that nothing else needs.
             links.page_length = self.page_length(match waiting.is_empty() {
@@ -332,6 +339,9 @@ impl Standing {
             });
             if links.page_length != PageLength::Nothing {
                 links.continue_scans();
+            }
+            if !may_scan {
+                links.page_length = PageLength::Nothing;
             }
             // A search that awaits a scan which no cell is making would go round for ever, and never yield.
             idle_rounds = if links.has_requests() {
