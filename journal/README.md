@@ -618,6 +618,7 @@ These twelve explain most of the design. Read them in this order.
 
 ### Fixed: topics and change events
 
+- [After a large truncation had been mended, a snapshot that lacked a row stopped nothing](bug-dead-origins-hide-a-row.md)
 - [A followed table stayed wrong after a truncation, a snapshot or a NaN](bug-proofs-that-were-missed.md)
 - [An `UPDATE` just after `SET` or `RESET` was undone](bug-update-just-after-set.md)
 - [A deleted row stayed, because compaction had left only its tombstone](bug-compacted-deletion.md)

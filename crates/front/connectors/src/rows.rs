@@ -81,6 +81,23 @@ impl Reads<'_> {
         Ok(self.run(self.client.select(selection))?)
     }
 
+    /// Gives each row to `take`, a page at a time.
+    fn export(&self, selection: &Selection, mut take: impl FnMut(&[Value])) -> Result<()> {
+        let (outlet, mut pages) = Outlet::new();
+        let reading = async move {
+            let read = Read::Export(selection, &outlet);
+            self.client.snapshot().await?.read(read).await
+        };
+        let taking = async {
+            while let Some(page) = pages.recv().await {
+                page.rows().for_each(&mut take);
+            }
+        };
+        let (fetched, ()) = self.run(join(reading, taking));
+        fetched?.rows.iter().for_each(|row| take(row));
+        Ok(())
+    }
+
     fn look_up(&self, view: &Arc<View>, keys: &[&Row], columns: &[usize]) -> Result<Rows> {
         let selections = Vec::from_iter(Selection::lookups(view, keys, columns));
         let found = try_join_all(selections.iter().map(|it| self.client.select(it)));
@@ -178,29 +195,16 @@ impl Shown for TableReads<'_> {
         let view = view_of(self.reads.client, self.reads.stream)?;
         let table = view.table().context("it is no table")?;
         let selection = columns_of(&view, &[&table.key, table.version.as_slice()].concat());
-        let mut take = |row: &[Value]| {
+        self.reads.export(&selection, |row| {
             let (key, version) = row.split_at(table.key.len());
             take(
                 KeyHash::of(key),
                 version.first().cloned().unwrap_or_default(),
             );
-        };
-        let (outlet, mut pages) = Outlet::new();
-        let reading = async move {
-            let read = Read::Export(&selection, &outlet);
-            self.reads.client.snapshot().await?.read(read).await
-        };
-        let taking = async {
-            while let Some(page) = pages.recv().await {
-                page.rows().for_each(&mut take);
-            }
-        };
-        let (fetched, ()) = self.reads.run(join(reading, taking));
-        fetched?.rows.iter().for_each(|row| take(row));
-        Ok(())
+        })
     }
 
-    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>> {
+    fn each_put_before(&self, cutoff: Cutoff, mut take: impl FnMut(KeyHash)) -> Result<()> {
         let view = view_of(self.reads.client, self.origins)?;
         let compare = |name: &str, how, number: u64| {
             let at = view.columns.iter().position(|it| it.name == name);
@@ -242,12 +246,15 @@ impl Shown for TableReads<'_> {
                 Origin::RETRIED - 1,
             )?);
         }
-        let found = self.reads.select(&Selection {
+        let selection = Selection {
             filter: Some(call(Operator::And, conditions)),
-            limit: Some(most),
             ..columns_of(&view, &[0])
-        })?;
-        Ok(found.concat())
+        };
+        self.reads.export(&selection, |row| {
+            row.iter()
+                .filter_map(KeyHash::from_value)
+                .for_each(&mut take);
+        })
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

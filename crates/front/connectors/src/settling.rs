@@ -41,8 +41,8 @@ pub trait Shown {
     /// Gives each row's key to `take`, with its version or NULL.
     fn each_key(&self, take: impl FnMut(KeyHash, Value)) -> Result<()>;
 
-    /// The [keys](KeyHash::to_value) of so many origins that have a row from before a cutoff.
-    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>>;
+    /// Gives `take` the key of each origin that has a row from before a cutoff.
+    fn each_put_before(&self, cutoff: Cutoff, take: impl FnMut(KeyHash)) -> Result<()>;
 
     /// Has the next save enter only if nobody else writes the keys of these records from now on.
     fn hold(&mut self, records: &RecordBatch) -> Result<()>;

@@ -24,8 +24,8 @@ use crate::settling::Shown;
 pub const OMITS_ROWS: &str = "a new snapshot of Debezium's lacks rows that are here; unless it was meant to \
     be partial, their deletions were never sent, so delete them, or make the table again from a snapshot in \
     a new topic";
-/// So many origins that are older than a snapshot are looked for among the rows.
-const MOST_OLDER: usize = 1 << 18;
+/// So many of a table's keys are compared with its older origins in one pass.
+const KEYS_OF_A_PASS: usize = 1 << 21;
 /// What Debezium has sent before that change may reach other partitions this much later.
 const STRAGGLING: Duration = Duration::from_secs(5);
 
@@ -108,13 +108,24 @@ impl Cutoff {
 
 /// The origin of some row whose last change is before a cutoff.
 pub fn older_row(cutoff: Cutoff, shown: &impl Shown) -> Result<Option<Origin>> {
+    older_row_by(KEYS_OF_A_PASS, cutoff, shown)
+}
+
+/// The same in passes of so many keys. Statements may have deleted the rows of any number of origins.
+pub fn older_row_by(most: usize, cutoff: Cutoff, shown: &impl Shown) -> Result<Option<Origin>> {
     shown.until_shown()?;
-    let older = BTreeSet::from_iter(shown.puts_before(cutoff, MOST_OLDER)?);
-    let mut found = None;
-    // A statement may have deleted those rows.
-    if !older.is_empty() {
-        shown
-            .each_key(|key, _| found = found.or(older.contains(&key.to_value()).then_some(key)))?;
+    let (mut goes_on, mut after, mut found) = (false, None, None);
+    shown.each_put_before(cutoff, |_| goes_on = true)?;
+    while goes_on && found.is_none() {
+        let mut keys = BTreeSet::new();
+        shown.each_key(|key, _| {
+            keys.extend((Some(key) > after).then_some(key));
+            if keys.len() > most {
+                keys.pop_last();
+            }
+        })?;
+        shown.each_put_before(cutoff, |key| found = found.or(keys.get(&key).copied()))?;
+        (goes_on, after) = (keys.len() == most, keys.last().copied());
     }
     Ok(shown.origins(found.as_slice())?.pop().flatten())
 }

@@ -58,6 +58,11 @@ impl KeyHash {
         Self::of(&[Value::from("\0truncation")])
     }
 
+    pub fn from_value(value: &Value) -> Option<Self> {
+        let bytes = base64::engine::general_purpose::STANDARD.decode(value.to_string());
+        Some(Self(bytes.ok()?.try_into().ok()?))
+    }
+
     pub fn to_value(self) -> Value {
         let text = base64::engine::general_purpose::STANDARD.encode(self.0);
         Value::from(text.as_str())

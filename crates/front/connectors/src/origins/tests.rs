@@ -260,7 +260,7 @@ impl Shown for World {
         unreachable!("it takes no snapshot")
     }
 
-    fn puts_before(&self, _: crate::snapshots::Cutoff, _: usize) -> Result<Vec<Value>> {
+    fn each_put_before(&self, _: crate::snapshots::Cutoff, _: impl FnMut(KeyHash)) -> Result<()> {
         unreachable!("it takes no snapshot")
     }
 

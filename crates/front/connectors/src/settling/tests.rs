@@ -394,7 +394,7 @@ impl Shown for Cluster {
         Ok(())
     }
 
-    fn puts_before(&self, cutoff: Cutoff, most: usize) -> Result<Vec<Value>> {
+    fn each_put_before(&self, cutoff: Cutoff, take: impl FnMut(KeyHash)) -> Result<()> {
         let is_older = |it: &Origin| {
             let has_lower_lsn = it.sharing.lsn.is_some() && it.sharing.lsn < cutoff.lsn;
             let made = it.times.source.map(|it| it.millis);
@@ -405,7 +405,8 @@ impl Shown for Cluster {
                 && cutoff.sent.is_none_or(|sent| it.times.millis < sent)
         };
         let found = self.origins.iter().filter(|it| is_older(it.1));
-        Ok(found.take(most).map(|it| it.0.clone()).collect())
+        (found.map(|it| KeyHash::from_value(it.0).unwrap())).for_each(take);
+        Ok(())
     }
 
     fn hold(&mut self, records: &RecordBatch) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Which histories stop a table's reads, and which like them must not.
 
 use super::*;
-use crate::snapshots::older_row;
+use crate::snapshots::{older_row, older_row_by};
 
 /// An event's transaction, LSN, op, key and `n`. The op of a snapshot's row is what Debezium marks it with.
 type Event = (u64, u64, &'static str, i64, i64);
@@ -107,6 +107,20 @@ fn a_snapshot_omits_a_row_only_if_it_has_been_followed_and_none_of_it_was_reject
             (10..9000).for_each(|id| cluster.run_statement(vec![Value::Int(id)]));
             assert!(!omits_a_row(began, &cluster).unwrap());
         }
+    }
+}
+
+#[test]
+fn an_omitted_row_is_found_among_any_number_that_statements_have_deleted() {
+    let insertions = Vec::from_iter((0..9).map(|id| (1, id as u64, "c", id, 1)));
+    for kept in 0..=9 {
+        let mut cluster = after(ORDERED, &insertions, 9);
+        for id in (0..9).filter(|it| *it != kept) {
+            cluster.edit(id, None);
+        }
+        (10..16).for_each(|id| cluster.run_statement(vec![Value::Int(id)]));
+        let found = older_row_by(2, Cutoff::of_snapshot(cluster.now), &cluster).unwrap();
+        assert_eq!(found.is_some(), kept < 9);
     }
 }
 
