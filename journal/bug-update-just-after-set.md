@@ -11,6 +11,7 @@
 
 **The fix.** A copier now confirms its whole definition, against a catalog that is newer than its fetch. One that is cut off cannot, and one that was frozen after it did holds only messages from before the `ALTER`.
 And a statement that writes such a table [waits](../crates/cluster/gateway/src/rereading.rs) until the earlier readings are shut out and all that they met has been passed. The table's saved progress shows both, so nothing new is stored.
+A tester (a model) then lost a write by running it before the `ALTER`, and its `COMMIT` after. So a commit waits too.
 
 | Option | Why not |
 |---|---|
@@ -20,4 +21,4 @@ And a statement that writes such a table [waits](../crates/cluster/gateway/src/r
 
 **The cost.** After `SET` or `RESET`, writes of that table wait for the reading, and fail with `55000` after 60 s. So they fail while its topic is gone. Records that a producer posts are not held back.
 
-**The tests.** [`test_second_readings.py`](../tests/topics/test_second_readings.py). All five were seen to fail without the fix. [The model](../crates/front/connectors/src/settling/tests/model.rs) now lets no `SET` undo a write that a gateway would have let through.
+**The tests.** [`test_second_readings.py`](../tests/topics/test_second_readings.py). All six were seen to fail without the fix. [The model](../crates/front/connectors/src/settling/tests/model.rs) now lets no `SET` undo a write that a gateway would have let through.

@@ -44,14 +44,19 @@ def test_a_change_that_follows_a_set_is_never_read_as_before(cluster: Cluster, k
         assert eventually(lambda: cluster.sql(query)) == [(seconds,)]
 
 
+def follow_one_row(cluster: Cluster, kafka: Kafka, registry: Registry) -> tuple[Changes, str]:
+    fields = [{"name": it, "type": "int"} for it in ("id", "v")]
+    registry.add("a", {"schema": json.dumps({"type": "record", "name": "a", "fields": fields})})
+    topic = Changes(kafka)
+    topic.send([(None, bytes([0, 0, 0, 0, 1, 2, 0]))])
+    table = topic.table(cluster, "id INT PRIMARY KEY, v INT", f"encoding = 'avro', schema_registry = '{registry.url}'")
+    topic.await_copied(cluster, table)
+    return topic, table
+
+
 def test_writes_wait_until_the_topic_has_been_read_again(cluster: Cluster, kafka: Kafka) -> None:
     with Registry() as registry, cluster.connect() as session:
-        fields = [{"name": it, "type": "int"} for it in ("id", "v")]
-        registry.add("a", {"schema": json.dumps({"type": "record", "name": "a", "fields": fields})})
-        topic = Changes(kafka)
-        topic.send([(None, bytes([0, 0, 0, 0, 1, 2, 0]))])
-        table = topic.table(cluster, "id INT PRIMARY KEY, v INT", f"encoding = 'avro', schema_registry = '{registry.url}'")
-        topic.await_copied(cluster, table)
+        topic, table = follow_one_row(cluster, kafka, registry)
         registry.is_down = True
         cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
         session.execute("SET statement_timeout = '1s'")
@@ -63,6 +68,19 @@ def test_writes_wait_until_the_topic_has_been_read_again(cluster: Cluster, kafka
         topic.send([(None, bytes([0, 0, 0, 0, 1, 4, 0]))])
         cluster.await_rows(f"SELECT max(id) FROM {table}", [(2,)])
         assert cluster.sql(f"SELECT v FROM {table} WHERE id = 1") == [(1,)]
+
+
+def test_a_commit_waits_for_a_reading_that_began_after_its_writes(cluster: Cluster, kafka: Kafka) -> None:
+    with Registry() as registry, cluster.connect() as session:
+        _, table = follow_one_row(cluster, kafka, registry)
+        session.execute(f"BEGIN; UPDATE {table} SET v = 9")
+        registry.is_down = True
+        cluster.sql(f"ALTER TABLE {table} SET (epoch = 'us')")
+        session.execute("SET statement_timeout = '1s'")
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            session.execute("COMMIT")
+        assert cluster.sql(f"SELECT v FROM {table}") == [(0,)]
+        cluster.sql(f"DROP TABLE {table}")
 
 
 def test_a_transaction_cannot_write_a_table_whose_topic_it_will_have_read_again(cluster: Cluster, kafka: Kafka) -> None:

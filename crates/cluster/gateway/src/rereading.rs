@@ -1,7 +1,7 @@
 //! Keeps statements from writing a table while `ALTER TABLE SET` has it read its topic again.
 //!
-//! That reading applies each key's last change once more, over whatever the key has then. **So a write that
-//! begins after the `ALTER` has returned must come after that reading.** With a version column, order does not matter.
+//! That reading applies each key's last change once more, over whatever the key has then. **So a write or a commit
+//! that begins after the `ALTER` has returned must come after that reading.** With a version column, order does not matter.
 
 use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock};

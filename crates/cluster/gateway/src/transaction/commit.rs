@@ -70,6 +70,7 @@ impl Changes {
         if let Some(earlier) = self.unfinished() {
             earlier.until_ended(&self.0.client).await.map_err(unsaved)?;
         }
+        Box::pin(self.until_read_again()).await.map_err(unsaved)?;
         let in_line = self.line_up()?;
         Box::pin(self.check_steps()).await?;
         let Held {
@@ -126,6 +127,23 @@ impl Changes {
             outcome.map_err(|error| commit.explain(error))?;
         }
         drop(memory);
+        Ok(())
+    }
+
+    /// Waits for the [second readings](crate::rereading) that others have begun since it wrote their tables.
+    async fn until_read_again(&self) -> Result<(), SqlError> {
+        let followed = Vec::from_iter(
+            (self.held()?.written.iter())
+                .filter(|it| it.has_records() && !it.is_new && it.stream.follows_topic())
+                .map(|it| it.stream.id),
+        );
+        if followed.is_empty() {
+            return Ok(());
+        }
+        let catalog = self.0.client.fresh_catalog().await?;
+        for table in catalog.streams().filter(|it| followed.contains(&it.id)) {
+            self.0.client.until_read_again(table, &catalog).await?;
+        }
         Ok(())
     }
 
