@@ -215,3 +215,26 @@ fn a_file_moves_no_view_to_whatever_has_taken_the_name_of_a_view_that_it_read() 
         }
     }
 }
+
+#[test]
+fn a_file_may_have_missed_renamings_that_only_fit_together() {
+    let retype = |of| format!("ALTER STREAM {of} RENAME k TO {of}_k; ALTER STREAM {of} ADD k TEXT");
+    let retyped = format!("{}; {}", retype("s"), retype("t"));
+    for (join, renamings) in [
+        ("JOIN t ON s.k = t.k", &*retyped),
+        ("JOIN t USING (k)", &retyped),
+        (
+            "NATURAL JOIN t",
+            "ALTER STREAM s RENAME k TO s_k; ALTER STREAM t RENAME k TO t_k",
+        ),
+    ] {
+        let query = format!("SELECT max(n) AS c FROM s {join}");
+        check(
+            &format!(
+                "CREATE STREAM s (k INT, n INT); CREATE STREAM t (k INT); CREATE VIEW v AS {query}; {renamings}"
+            ),
+            &[&query, &query.replace("max", "min")],
+            &["SELECT min(n) AS c FROM s JOIN t ON s_k = t_k"],
+        );
+    }
+}

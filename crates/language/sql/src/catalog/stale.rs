@@ -13,10 +13,12 @@ use super::unedited::{Pins, Sources, pin_of};
 use super::{Catalog, Steps};
 use crate::definition::ViewDefinition;
 use crate::syntax::quoted;
-use crate::{SqlError, Stream, syntax, walk};
+use crate::{SqlError, syntax, walk};
 
 /// An earlier name, and the present one.
 type Renaming = (String, String);
+/// A stream's name, and a renaming of one of its columns.
+type Undone<'a> = (&'a String, &'a Renaming);
 
 /// Fails if `file` may have missed a renaming, and would move the view `stored` to whatever has taken the earlier name.
 /// The view might never get its rows back.
@@ -47,58 +49,69 @@ fn missed_renaming(
 ) -> Option<Renaming> {
     let [pins, own] = [stored, file].map(|it| Pins::of(catalog, &it.query));
     let rows = |text: &ViewDefinition| Some(Meaning::of(catalog, text).ok()?.rows);
-    let is_missed = |stream: &str, list: &[Renaming], renaming: &Renaming| {
-        let names_it = |text: &ViewDefinition| {
-            let mut without = text.clone();
-            let ControlFlow::Continue(()) =
-                walk::nodes_mut(&mut *without.query, &mut Hiding(stream, &renaming.0));
-            rows(&without) != rows(text)
-        };
-        let as_before = as_before(&catalog.streams[stream], list, renaming, file);
+    let all =
+        (pins.lists.iter()).flat_map(|(stream, list)| list.iter().map(move |it| (stream, it)));
+    // A file with the same pin is a later dump.
+    let all = Vec::from_iter(all.filter(|(_, it)| it.0 != it.1 && !own.renamed.contains(it)));
+    let is_taken = |(stream, (old, _)): &Undone<'_>| {
+        (catalog.streams[*stream].declared_columns().iter()).any(|it| it.name == *old)
+    };
+    let taken = Vec::from_iter(all.iter().copied().filter(is_taken));
+    // Columns whose types have changed together can be bound only if they are undone together.
+    let mut choices = all
+        .chunks(1)
+        .chain([&taken[..], &all[..]].into_iter().filter(|it| it.len() > 1));
+    choices.find_map(|undone| {
+        let as_before = as_before(catalog, &pins.lists, undone, file);
         rows(&as_before)
             .zip(rows(file))
-            .is_some_and(|(before, now)| before != now)
-            && names_it(stored)
-            && names_it(&as_before)
-    };
-    pins.lists.iter().find_map(|(stream, list)| {
-        // A file with the same pin is a later dump.
-        let mut renamings = list
-            .iter()
-            .filter(|it| it.0 != it.1 && !own.renamed.contains(it));
-        renamings.find(|it| is_missed(stream, list, it)).cloned()
+            .filter(|(before, now)| before != now)?;
+        let is_named = |(stream, (old, _)): &&Undone<'_>| {
+            [stored, &as_before].into_iter().all(|text| {
+                let mut without = text.clone();
+                let ControlFlow::Continue(()) =
+                    walk::nodes_mut(&mut *without.query, &mut Hiding(stream, old));
+                rows(&without) != rows(text)
+            })
+        };
+        undone.iter().find(is_named).map(|it| it.1.clone())
     })
 }
 
-/// `file`, pinned to the columns of `stream` as if neither `renaming` nor those of `list` that made way for it had
-/// happened. It may have followed any others.
+/// `file`, pinned to its streams' columns as if neither the `undone` renamings nor those of `lists` that made way for
+/// them had happened. It may have followed any others.
 fn as_before(
-    stream: &Stream,
-    list: &[Renaming],
-    renaming: &Renaming,
+    catalog: &Catalog,
+    lists: &BTreeMap<String, Vec<Renaming>>,
+    undone: &[Undone<'_>],
     file: &ViewDefinition,
 ) -> ViewDefinition {
-    let (mut earlier, mut next) = (BTreeMap::new(), Some(renaming));
-    while let Some((old, now)) = next
-        && earlier.insert(now, old).is_none()
-    {
-        next = list.iter().find(|it| it.0 == *now);
-    }
-    let pin = stream.declared_columns().iter().map(|column| {
-        let name = match earlier.get(&column.name) {
-            Some(&old) => old.clone(),
-            None if column.name == renaming.0 => hidden(&column.name),
-            None => column.name.clone(),
-        };
-        (name, Some(ast::Expr::Identifier(quoted(&column.name))))
-    });
     let mut text = file.clone();
-    redirect(
-        &mut text.query,
-        &stream.name,
-        &stream.name,
-        Some(&Vec::from_iter(pin)),
-    );
+    for (stream, list) in lists {
+        let mut earlier = BTreeMap::new();
+        for (_, renaming) in undone.iter().filter(|it| it.0 == stream) {
+            let mut next = Some(*renaming);
+            while let Some((old, now)) = next
+                && earlier.insert(now, old).is_none()
+            {
+                next = list.iter().find(|it| it.0 == *now);
+            }
+        }
+        let pin = catalog.streams[stream]
+            .declared_columns()
+            .iter()
+            .map(|column| {
+                let name = match earlier.get(&column.name) {
+                    Some(&old) => old.clone(),
+                    None if earlier.values().any(|it| **it == column.name) => hidden(&column.name),
+                    None => column.name.clone(),
+                };
+                (name, Some(ast::Expr::Identifier(quoted(&column.name))))
+            });
+        if !earlier.is_empty() {
+            redirect(&mut text.query, stream, stream, Some(&Vec::from_iter(pin)));
+        }
+    }
     text
 }
 
