@@ -14,6 +14,9 @@ The compiler comes to refuse a text because it gave wrong answers, so a refusal 
 
 Gateways had also tried to renew inner views by themselves, which always failed. The first form of this fix stopped them for that, and the tests of format 25 caught it.
 
+Another tester (a model) then had one refused view stop its sound neighbours. A replacement compiles all readers again, so that view kept its window of samples from being widened, and every rate over all of that was refused in turn.
+A reader that was refused already is now [carried over as it is](../crates/language/sql/src/catalog/replace.rs), if its sources look the same to it. The tests' cluster has such readers, and they were seen to fail without that.
+
 **The cost.** A view whose replacement only lacks memory is stopped too, though its old rows may be right. `RESUME` brings it back at once, and a gateway's next start tries again.
 
 **The test.** `test_a_rate_that_cannot_be_renewed_is_stopped` in [`test_released_metrics.py`](../tests/upgrades/test_released_metrics.py) was seen to fail without the fix. The wait through an outage has no test.

@@ -15,8 +15,10 @@ def fill(cluster: Cluster) -> None:
     cluster.sql(f"CREATE VIEW plain_rates AS {RATE.format('old_name', 300)}")
     cluster.sql("ALTER MATERIALIZED VIEW old_name RENAME TO samples; ALTER STREAM old_name_sent RENAME TO samples_sent")
     columns = "(ts TIMESTAMPTZ, name TEXT, labels JSONB, value FLOAT8)"
-    cluster.sql(f"CREATE STREAM whole {columns}; CREATE STREAM trimmed {columns} WITH (retention = '10 seconds')")
-    cluster.sql("CREATE MATERIALIZED VIEW own_window AS SELECT * FROM whole WHERE ts >= now() - INTERVAL '60 seconds'")
+    cluster.sql(f"CREATE STREAM trimmed {columns} WITH (retention = '10 seconds')")
+    cluster.sql("CREATE MATERIALIZED VIEW own_window AS SELECT * FROM samples WHERE ts >= now() - INTERVAL '60 seconds'")
+    # Neither this nor the materialized view of the same text may keep the window of `samples` from being widened.
+    cluster.sql(f"CREATE VIEW refused AS {BEYOND_RENEWAL['of_own_window']}")
     for name, query in BEYOND_RENEWAL.items():
         cluster.sql(f"CREATE MATERIALIZED VIEW {name} AS {query}")
     # A few records from the future would be kept.

@@ -61,6 +61,7 @@ pub(super) trait PlainViews: Sized {
         &mut self,
         name: &str,
         change: (&[Column], &[Column]),
+        was_refused: impl Fn(&ViewDefinition) -> bool,
     ) -> Result<(), SqlError>;
 }
 
@@ -129,13 +130,14 @@ impl PlainViews for Catalog {
             return Err(SqlError::new("2BP01", message));
         }
         let new = new.clone();
-        self.rebind_plain_readers(name, (&old.columns, &new.columns))
+        self.rebind_plain_readers(name, (&old.columns, &new.columns), |_| false)
     }
 
     fn rebind_plain_readers(
         &mut self,
         name: &str,
         change: (&[Column], &[Column]),
+        was_refused: impl Fn(&ViewDefinition) -> bool,
     ) -> Result<(), SqlError> {
         let readers = self.plain_views().filter(|view| view.reads.contains(name));
         for mut reader in Vec::from_iter(readers.cloned()) {
@@ -151,6 +153,7 @@ impl PlainViews for Catalog {
                     continue;
                 }
                 Ok(_) => "its columns would change".into(),
+                Err(_) if change.0 == change.1 && was_refused(&definition) => continue,
                 Err(error) => error.message,
             };
             let message = format!(

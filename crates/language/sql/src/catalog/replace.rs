@@ -15,7 +15,7 @@ use super::meaning::keeps_meaning;
 use super::stream_text::name_of;
 use super::{Catalog, Defined, Kind, PlainViews, Steps, view_definition, wrong_kind};
 use crate::compile::in_form_of;
-use crate::{Column, Replacement, SqlError, View, ViewOptions};
+use crate::{Column, Replacement, SqlError, Stream, View, ViewOptions};
 
 /// `view` and its inner views as this build compiles its text, or nothing if that can no longer be bound.
 pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
@@ -26,6 +26,42 @@ pub fn compile_again(catalog: &Catalog, view: &View) -> Vec<Arc<View>> {
     let create = || staged.create_view_from(&view.sql, false);
     let again = crate::contain(|| in_form_of(&family, create));
     (again.ok().and_then(|it| it.view)).map_or_else(Vec::new, |it| staged.with_inner_views(&it))
+}
+
+/// Puts a copy of a reader's `family` in `staged`, if an earlier release compiled it, its text was refused even in
+/// `before`, and its sources still look the same. Otherwise it would keep them, and so their other readers, as they are.
+fn carry_over(before: &Catalog, staged: &mut Catalog, family: &[Arc<View>]) -> Option<Defined> {
+    let outer =
+        (family.first()).filter(|it| it.is_earlier() && compile_again(before, it).is_empty())?;
+    let (mut parts, mut grown, mut is_alike) = (family.to_vec(), staged.clone(), true);
+    parts.sort_unstable_by_key(|it| it.id);
+    for part in parts {
+        grown.last_id += 1;
+        let mut copy = View {
+            id: grown.last_id,
+            ..View::clone(&part)
+        };
+        copy.edit_streams(
+            |it| match (it.view(), before.view(&it.name), grown.view(&it.name)) {
+                (None, ..) => {}
+                (_, Some(old), Some(new)) if old.id == it.id => {
+                    is_alike &= old.as_stream()
+                        == Stream {
+                            id: old.id,
+                            ..new.as_stream()
+                        };
+                    it.id = new.id;
+                }
+                _ => is_alike = false,
+            },
+        );
+        grown.views.insert(copy.name.clone(), Arc::new(copy));
+    }
+    *staged = is_alike.then_some(grown)?;
+    Some(Defined {
+        view: staged.view(&outer.name).cloned(),
+        ..Defined::default()
+    })
 }
 
 /// Adds the `old` view's priority and replicas to `settings`, unless they are named there.
@@ -100,6 +136,7 @@ impl Replace for Catalog {
             after.rebind_plain_readers(
                 &view.name,
                 (self.columns_of(&view.name), view.visible_columns()),
+                |text| self.bind_plain(text).is_err(),
             )
         })
     }
@@ -142,6 +179,7 @@ impl Replace for Catalog {
         for dependent in dependents {
             let family = self.with_inner_views(&dependent);
             let again = in_form_of(&family, || staged.create_view_from(&dependent.sql, false));
+            let again = again.or_else(|error| carry_over(self, &mut staged, &family).ok_or(error));
             let again = again.map_err(|error| {
                 let (reader, why) = (&dependent.name, error.message);
                 let message =
