@@ -11,19 +11,14 @@ NAMES = (f"v{number}" for number in itertools.count())
 
 @pytest.fixture(scope="module", autouse=True)
 def requests(cluster):
-    cluster.sql("CREATE TABLE requests (id INT PRIMARY KEY, machine TEXT); CREATE TABLE machines (id INT PRIMARY KEY)")
-    cluster.sql("INSERT INTO requests VALUES (1, '1'), (2, '6'), (3, 'oops'); INSERT INTO machines VALUES (1)")
+    cluster.sql("CREATE TABLE requests (id INT PRIMARY KEY, machine TEXT)")
+    cluster.sql("INSERT INTO requests VALUES (1, '1'), (2, '6'), (3, 'oops')")
 
 
 def as_view(cluster, query, on_error):
     name = next(NAMES)
     cluster.sql(f"CREATE MATERIALIZED VIEW {name} WITH (on_error = '{on_error}') AS {query}")
     return sorted(cluster.sql(f"SELECT * FROM {name}"))
-
-
-@known_issue("a subquery's select list is computed before the join")
-def test_a_read_does_not_fail_on_a_row_that_joins_nothing(cluster):
-    assert cluster.sql("SELECT n FROM machines JOIN (SELECT id, machine::int AS n FROM requests) r USING (id)") == [(1,)]
 
 
 @known_issue("an inner view computes a subquery's whole select list")

@@ -15,6 +15,7 @@
 
 mod accumulator;
 mod computed;
+mod failed;
 mod join;
 mod memory;
 mod operators;
@@ -98,7 +99,7 @@ impl Columns for Executor<'_> {
     fn column(&self, id: ColumnId) -> Result<Value, SqlError> {
         match self.computed[id] {
             Some(column) => self.compute(id, column),
-            None => Ok(self.registers.borrow()[id].clone()),
+            None => failed::read(&self.registers.borrow()[id]),
         }
     }
 

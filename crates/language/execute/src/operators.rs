@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 use skewproof_query::plan::{Branch, ColumnId, Plan, SetOperator, Source};
 use skewproof_query::{Expr, Row, SqlError};
 
-use crate::{Consumer, Executor, Flow, Stop};
+use crate::{Consumer, Executor, Flow, Stop, failed};
 
 impl Executor<'_> {
     /// Runs a plan that has no operator above it, so that a stop ends here.
@@ -81,7 +81,7 @@ impl Executor<'_> {
         }
     }
 
-    /// Produces one row, of computed columns.
+    /// Produces one row, of computed columns. One that fails does so only [when it is read](failed).
     fn assign<'e>(
         &self,
         columns: impl Iterator<Item = (ColumnId, &'e Expr)>,
@@ -89,7 +89,7 @@ impl Executor<'_> {
     ) -> Flow {
         let mut memory = self.budget.reserve();
         for (id, expr) in columns {
-            let value = self.eval(expr)?;
+            let value = self.eval(expr).or_else(failed::stand_in)?;
             memory.add_value(&value)?;
             self.set(id, value);
         }
