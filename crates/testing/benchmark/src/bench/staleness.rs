@@ -267,10 +267,14 @@ fn tally<'a>(
     // How many subscribers first had the arrival's version at each time, or never did. A subscriber
     // moves on to its next receipt once the version has passed that of the one before.
     let (mut moments, mut moves) = (BTreeMap::<_, u64>::new(), BTreeMap::<_, u64>::new());
+    let arrivals = Vec::from_iter(arrivals);
+    let ends = [arrivals.first(), arrivals.last()].map(|it| it.map_or(0, |it| it.version));
     for receipts in subscribers.iter().map(|notes| &notes.receipts) {
         let time = |at: usize| receipts.get(at).map(|receipt| receipt.at_ms);
-        *moments.entry(time(0)).or_default() += 1;
-        for (at, receipt) in receipts.iter().enumerate() {
+        // Only those between the arrivals count, since this is called for each step of a range.
+        let [first, end] = ends.map(|version| receipts.partition_point(|it| it.version < version));
+        *moments.entry(time(first)).or_default() += 1;
+        for (at, receipt) in receipts.iter().enumerate().take(end).skip(first) {
             *moves
                 .entry((receipt.version, receipt.at_ms, time(at + 1)))
                 .or_default() += 1;
