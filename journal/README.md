@@ -247,6 +247,7 @@ These twelve explain most of the design. Read them in this order.
 - [The main job, old against new](old-against-new.md): cheaper than 2e1a7bb and 36e11a6, and staler.
 - [The figures of one commit](figures-of-one-commit.md): every run behind the performance page, and the trials before them.
 - [Everything together](everything-together.md): tables, frozen rows, many views, readers and sinks in one run.
+- [The limits of the faster system](limits-at-full-size.md): kills, restarts, 400 team views and everything at once.
 - [Where the time goes once memory is full](where-the-time-goes-when-full.md): each phase, and what threads wait for, before and after tuning.
 - [Why the overall top 50 stops once memory is full](full-memory-top-n.md)
 
@@ -505,6 +506,7 @@ These twelve explain most of the design. Read them in this order.
 - [Beside a full disk, long reads never ended](bug-full-disk-restarts-reads.md)
 - [A recovery that had attached a damaged segment never ended](bug-recovery-waits-for-a-lost-segment.md)
 - [`history_from` was too early after a pause in the versions](bug-history-from-too-early.md)
+- [Two shared team views counted too little](bug-team-views-count-too-little.md)
 - [One worker's hung disk stopped all input](bug-hung-disk-stops-input.md)
 - [Space was never freed at the limit on frozen rows](bug-full-frozen-limit.md)
 - [A read waited a minute for a lost second copy](bug-gone-copy.md)

@@ -9,5 +9,6 @@ Our first guess was that the second stream had not been trimmed yet. That can ha
 
 **The fix.** The test now flips a bit in every byte, and waits until both streams are trimmed. Its checks and limits are the same. So are those of the test of a sink over a misread store, which shares the helper and had the same assumption.
 A new test keeps the single bit: each view must be suspended or exact, and all must come back.
+A tester (a model) read the change and found it as strict, but noted that a single wrong bit no longer meets writes, a backup or a sink.
 
 **The test.** With the single bit the old checks failed as above. With every byte, those two modules' six tests of misreading passed 12 times each on that host.

@@ -28,3 +28,13 @@ Each figure is from one run, on 32 cores that nine builds shared, at load averag
 - After its build, `quick` took 15 s for its seeds, 18 s for its smoke test and 14 minutes for Rust's tests. **The aim of five minutes on 8 cores is missed.** The tests `reads` of `serve` alone took 454 s.
 - Building all 96 programs without incremental state took 36 minutes, eight at a time. Several tests' programs each take from two to six CPU-minutes to compile.
 - The simulator's 36 tests took 3,520 CPU-seconds, and 547 s on 24 of those cores.
+
+## Beside eight saturated cores
+
+A run of 32ea5f58 shared eight of its cores with builds, at a load average of 200 to 290. Three tests failed, and none was changed.
+
+| Test | What its logs show |
+|---|---|
+| The scenario `shuffled-plans` | A worker was replaced for being far slower than the others, which the scenario does not allow for. |
+| A flood on a channel | The one worker's input waited over 3 s, so a batch got 429. Nine runs on a less busy host passed, three of them on 4063d60d. |
+| Opening format 25 on Kafka | The test was slow enough to meet a suspended view's first retry. That came back although it is over its `memory_limit`, probably because its worker had not yet reported a size. Three more tries stayed suspended. |

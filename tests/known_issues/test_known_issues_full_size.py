@@ -41,3 +41,17 @@ def test_no_second_is_stale(tmp_path, case):
     subprocess.run([BINARY, *common, "--dir", tmp_path, "--json", tmp_path / "out.json", *HARD_CASES[case].split()], check=True)
     report = json.loads((tmp_path / "out.json").read_text())
     assert report["exact"] and report["worst_second_p99_ms"] < 2000
+
+
+TEAMS = "--feed lifecycle --view peaks --workers 4 --worker-threads 6 --routers 4 --team-views 400 --seconds 60 --seed 456571"
+
+
+@pytest.mark.skipif(not os.environ.get("SKEWPROOF_FULL_SIZE"), reason="it takes a release build and 32 idle cores: set SKEWPROOF_FULL_SIZE=1")
+@pytest.mark.xfail(reason="see journal/bug-team-views-count-too-little.md", strict=False)
+@pytest.mark.alone
+@pytest.mark.timeout(3600)
+def test_team_views_are_exact(tmp_path):
+    common = "bench --sample-above 0 --check-rows 1000 --shift-every 30 --check-team-views 60".split()
+    subprocess.run([BINARY, *common, "--dir", tmp_path, "--json", tmp_path / "out.json", *TEAMS.split()], check=True)
+    report = json.loads((tmp_path / "out.json").read_text())
+    assert report["exact"] and not report["faults_at_s"]
