@@ -44,5 +44,8 @@ A real incident can so page up to five minutes later, and the alert about the si
 - A backlog of over five minutes' work still resolves alerts, as does one of a stream that is not of metrics. So does one sender that is cut off while others go on, which looks just like hosts that have died.
 - **One failing row holds all of a sink's alerts.** A record that fails may fail before it has labels, and would have counted towards any group. So no alert is known to be unaffected, and resolving one could hide an incident. `on_error = 'skip'` says that it may.
 - A pager looks only at the newest version, so an alert that fired and ended while its view lagged pages nobody. With a lag of over 30 s the alert about the sink fires. With less, the alert lasted less than Alertmanager's default `group_wait`.
+  That was tried by pausing the only worker for as long as a row lasted. After 10 s nobody was told anything, and after 45 s only of the sink.
+
+Another lead was that a gateway which dies within a version resolves the alerts whose values were changing, if that version is then given up. A test of the journal tries just that order, and it holds.
 
 The machine's tests are in [`alerts_tests.rs`](../crates/cluster/gateway/src/sinks/alerts_tests.rs), which read the journal again after every record. Those with real programs are in [`test_pages_through_faults.py`](../tests/sinks/test_pages_through_faults.py), and were seen to fail on 0.2.0.

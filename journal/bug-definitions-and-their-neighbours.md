@@ -11,4 +11,5 @@ Testers (models) found each. The tests are in [`test_neighbouring_definitions.py
 | Editing `sum(price)` to `coalesce(sum(price), 0)` ended subscriptions, and was refused under a plain view. | Scales that were only inferred were compared. | Computed decimals count as one type, as in PostgreSQL. | A subscription that computes with the column still ends. |
 | After any `ALTER` of a trimmed stream, one more copy of a shared view was refused. | A template held its streams' texts, and its compiler's edition. | Templates are compared without those. | After `DROP COLUMN` it is still refused, since shared aggregates are known by their columns' places. |
 
-One more was only a lead, and was not run. Format 25 renamed a plain view without rewriting its readers, so a renewal could have bound one to another view of that name. A view is now renewed only if its text uses the plain views that it did.
+One more was only a lead. Format 25 renamed a plain view without rewriting its readers, so a renewal could have bound one to another view of that name. A view is now renewed only if its text uses the plain views that it did.
+[`stale_texts.rs`](../crates/language/sql/tests/stale_texts.rs) tries that on a catalog that is edited to look like that release's. It was not tried with the release itself.

@@ -237,6 +237,20 @@ fn a_gap_is_announced_once_and_shows_nothing_about_a_row() {
 }
 
 #[test]
+fn a_version_of_which_only_the_removals_were_saved_before_its_gap_resolves_nothing() {
+    let mut stored = Stored::new(&rule(0, 0));
+    assert_eq!(stored.play("##"), "##");
+    stored.pass(1);
+    stored.show(Step::Rows, &[]);
+    stored.save(Step::Gap);
+    for _ in 0..3 {
+        assert_eq!(stored.alerts(false).len(), 1);
+        stored.pass(1);
+    }
+    assert_eq!(stored.play("#."), "#.");
+}
+
+#[test]
 fn the_end_of_a_gap_is_recorded_even_if_nothing_has_changed() {
     let mut stored = Stored::default();
     stored.save(Step::Gap);
