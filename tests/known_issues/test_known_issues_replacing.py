@@ -1,8 +1,10 @@
 """Definitions that need no trimmed record, and are refused. See journal/bug-replacements-lose-history.md."""
 
+import contextlib
 from collections.abc import Iterator
 from pathlib import Path
 
+import psycopg
 import pytest
 
 from support.checkpoints import QUICK
@@ -54,3 +56,14 @@ def test_an_upgrade_replaces_a_wrongly_compiled_view_whose_input_is_trimmed(tmp_
     with unpacked("26-plans", tmp_path) as stored, stored.cluster as cluster:
         eventually(lambda: "view ranks " in Path(cluster.node("gateway-0")["output"]).read_text())
         should_be(cluster.sql("SELECT view FROM skewproof.outdated_views"), [])
+
+
+@known_wrong("a view's text has only a column's first name and its present one")
+def test_a_file_that_has_missed_a_second_renaming_is_refused(cluster: Cluster) -> None:
+    view = "CREATE MATERIALIZED VIEW total AS SELECT sum({}) FROM sales"
+    cluster.sql("CREATE STREAM sales (a INT)")
+    cluster.sql(view.format("a"))
+    for action in "RENAME a TO b", "RENAME b TO c", "ADD b INT":
+        cluster.sql(f"ALTER STREAM sales {action}")
+    with contextlib.suppress(psycopg.errors.ObjectNotInPrerequisiteState):
+        should_be(cluster.sql(f"EXPLAIN DEFINITIONS '{view.format('b')}'"), "a refusal")
