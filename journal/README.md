@@ -337,7 +337,6 @@ These twelve explain most of the design. Read them in this order.
 - [A restore with more partitions revived deleted rows](bug-widened-restore-forgets-a-reading.md)
 - [After a lifted halt, a new stream inherited a lost one's records](bug-lifted-halt.md)
 - [A rolling restart of full workers rebuilt their views](bug-restart-rebuilds-views.md)
-- [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
 - [`count(DISTINCT)` by very many groups took a gateway past its limit](bug-uncounted-sets.md)
 - [Rates and quantiles were wrong with no fault](bug-wrong-rates.md)
 - [After an upgrade, some rates kept their old plans](bug-rates-keep-old-plans.md)
@@ -480,6 +479,7 @@ These twelve explain most of the design. Read them in this order.
 - [One EXPLAIN or CREATE ended a gateway, and definitions stalled every node](bug-costly-compilation.md)
 - [One read stopped all input after its reader had left](bug-costly-read.md)
 - [A costly view froze the others, and could not be dropped](bug-costly-view.md)
+- [A second copy on a full disk had its view's input refused for good](bug-second-copy-on-full-disk.md)
 - [A worker's memory crept up to the sum of its peaks](bug-memory-after-a-kill.md)
 - [One LIKE in a view, or in a reader's kept aggregate, stopped the cluster](bug-endless-call.md)
 - [`/readyz` said the wrong thing](bug-false-ready.md)
@@ -534,6 +534,8 @@ These twelve explain most of the design. Read them in this order.
 - [A recovery from a slow store evicted healthy workers](bug-slow-store.md)
 - [A backfill ignored the memory limit](bug-backfill-memory.md)
 - [A gateway's restart, or a slow reader, got a busy view suspended](bug-blamed-for-old-versions.md)
+- [A view whose second copies did not fit never came back from a suspension](bug-second-copies-keep-view-suspended.md)
+- [A worker that had been briefly slow got no cells, though they fitted nowhere else](bug-laggards-pile-cells.md)
 - [Dropping a table with CASCADE removes the only record of a stream](bug-cascade-without-force.md)
 - [A change of plan could gather a large, quiet key on one worker](bug-collapsed-key.md)
 - [A critical shared view had input refused for rows that nobody selected](bug-critical-shared-view.md)
@@ -562,6 +564,7 @@ These twelve explain most of the design. Read them in this order.
 - [Second copies were made again where they did not fit](bug-copies-that-do-not-fit.md)
 - [A dropped copy stalls its view](bug-dropped-copy-stalls-its-view.md)
 - [A table was lost with its checkpoints, although the log was whole](bug-empty-origin.md)
+- [A view that stayed a few seconds behind kept the whole log from being trimmed](bug-lagging-view-stops-trimming.md)
 - [A router that kept dying stopped all checkpoints](bug-failing-router.md)
 - [A worker that kept dying stopped all checkpoints](bug-failing-worker.md)
 - [A node does not start while a file stands in its store's place](bug-file-for-a-store.md)

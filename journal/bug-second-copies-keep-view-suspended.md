@@ -6,13 +6,13 @@
 
 **Cause.** A view's size is known from its cells. Without any it counted as empty, so each attempt placed all the second copies, and overflowed.
 
-**Fix, in part.** A view that has lost all its cells gets no second copy on a worker with a limit. They are added once it has been measured.
+**Fix.** A view that has lost all its cells gets no second copy on a worker with a limit. They are added once it has been measured.
 
 **Test.** `a_view_that_has_lost_its_cells_is_not_taken_for_small` in [`space.rs`](../crates/cluster/coordinator/src/building/space.rs). It fails if such a view counts as empty.
 
 **Cost.** Such a view has one copy for a little longer.
 
-## What remains
+## A second cause
 
 The view was then built with one copy, but `even_out` added the second copies in the same second, and they overflowed as before. It now waits until the workers have reported the new cells' sizes.
-`second_copies_wait_until_the_first_have_been_measured` fails without that. The reproduction is a race, and held in its one run since.
+`second_copies_wait_until_the_first_have_been_measured` fails without that. The reproduction is a race, and has held in all four runs since.

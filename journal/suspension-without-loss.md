@@ -60,7 +60,7 @@ The guess that nearly all blame could go was wrong. A suspension still ends subs
 ## What remains
 
 - Nothing is trimmed while an attempt replays, which for an endless view is up to 16 minutes at a time.
-- A view that stays a few seconds behind, and so is never suspended, still keeps every stream in the log. Only its own streams count against the limit, and none if it could be rebuilt.
+- A view that stays a few seconds behind kept every stream in the log. It is [now saved from time to time](bug-lagging-view-stops-trimming.md).
 - The limit is for each view, so views of different streams can together hold more.
 - A future time that is stored as a number is not recognised. It refuses new views as before, though it loses none.
 

@@ -93,7 +93,7 @@ pub const STANDING_INTERVAL: Duration = Duration::from_millis(50);
 pub const STANDING_TIMEOUT: Duration = Duration::from_secs(1);
 /// It stops once no leader has answered, or the leader has decided nothing, for this long.
 pub const LEAVES_UNANSWERED_AFTER: Duration = Duration::from_secs(2);
-/// It stops after this long in any case. By default, systemd kills it after 90 s.
+/// It stops after this long, unless rows might be lost with it. By default, systemd kills it after 90 s.
 pub const WORK_HANDED_OVER_WITHIN: Duration = Duration::from_secs(60);
 /// The same for a coordinator, since a leader decides nothing while it waits for its heir.
 pub const LEAD_HANDED_OVER_WITHIN: Duration = Duration::from_millis(500);

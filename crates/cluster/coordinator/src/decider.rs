@@ -254,7 +254,9 @@ impl Decider {
         let (now, interval) = (self.liveness.now, self.policy.checkpoint_interval);
         let is_awaited = self.views.drains.farewells.await_checkpoint();
         let spread = self.schedule.due(now, interval, is_awaited)?;
-        checkpoints::start(&self.state, cut, spread)
+        let latecomers = &self.schedule.latecomers;
+        let lags_too_much = |view| latecomers.leave_out(&self.state, &self.liveness, view);
+        checkpoints::start(&self.state, cut, spread, lags_too_much)
     }
 
     /// How long [`Self::decide`] can wait if nothing else happens.
@@ -302,8 +304,13 @@ impl Decider {
         let report = self.term().and(liveness.report(node))?;
         let is_stuck = liveness.now >= self.last.decision + timing::LEAVES_UNANSWERED_AFTER;
         let is_needed = || departures::has_work_to_hand_over(state, liveness, node);
+        let must_stay = report.is_leaving
+            && (drains.farewells.is_prolonged(node) || departures::may_have_only_copy(state, node));
         Some(Standing {
-            state: overview::condition(state, liveness, drains, node, report).into(),
+            state: match must_stay {
+                true => Standing::ONLY_COPY.into(),
+                false => overview::condition(state, liveness, drains, node, report).into(),
+            },
             may_stop: report.is_leaving && (is_stuck || state.halted.is_some() || !is_needed()),
         })
     }

@@ -25,6 +25,9 @@ use crate::detecting::suspects::Suspects;
 use crate::nodes::room::Room;
 use crate::remedies::overflows::Remedy;
 
+#[path = "decider_full_tests.rs"]
+mod full;
+
 const STEP: Duration = Duration::from_millis(5);
 
 fn node(role: Role) -> Node {

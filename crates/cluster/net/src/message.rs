@@ -534,7 +534,7 @@ impl NodeReport {
     /// Removes the source reports of builds that have ended.
     pub fn forget_ended_builds(&mut self, layout: &Layout) {
         self.sources
-            .retain(|it| it.grid == SourceReport::ATTACHED || layout.is_building(it.grid));
+            .retain(|it| it.grid >= SourceReport::DISK || layout.is_building(it.grid));
     }
 }
 
@@ -562,6 +562,8 @@ impl SourceReport {
     /// Stands for the grid of a build that may have ended. The source is then the id of a cell that was attached, and
     /// the outcome is that of copying one of its segments from the store, if that is overdue or has failed.
     pub const ATTACHED: GridId = GridId::MAX;
+    /// Stands for no grid. A worker has a report under it while its disk refuses segments.
+    pub const DISK: GridId = GridId::MAX - 1;
 }
 
 /// The result of delivering one source of a build's history.

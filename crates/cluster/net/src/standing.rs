@@ -2,7 +2,8 @@
 //!
 //! A node that is leaving says so in its heartbeats, and goes on working. The leader moves its duties
 //! elsewhere (the coordinator's `departures.rs`). No answer depends on the hand-over, so a node that
-//! gets no word, or waits too long, simply stops, and is then treated like any that has failed.
+//! gets no word, or waits too long, simply stops, and is then treated like any that has failed. But no
+//! time is too long for a worker whose rows may be lost with it.
 
 use futures::future::select_ok;
 use serde::{Deserialize, Serialize};
@@ -14,10 +15,15 @@ use crate::{Call, Endpoint, Reply};
 /// What the leader says of a process.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Standing {
-    /// As in [`crate::NodeStatus::state`].
+    /// As in [`crate::NodeStatus::state`], or [`Self::ONLY_COPY`].
     pub state: String,
     /// Whether it is leaving, and the cluster would gain nothing from its staying any longer.
     pub may_stop: bool,
+}
+
+impl Standing {
+    /// The state of a worker that is leaving, while its time limit does not run.
+    pub const ONLY_COPY: &str = "draining, and may have the only good copy of some rows";
 }
 
 impl Endpoint {
@@ -43,13 +49,21 @@ impl Endpoint {
             Role::Coordinator => timing::LEAD_HANDED_OVER_WITHIN,
             Role::Gateway | Role::Router | Role::Worker => timing::WORK_HANDED_OVER_WITHIN,
         };
-        let (began, mut answered) = (Instant::now(), Instant::now());
+        let (mut began, mut answered, mut has_warned) = (Instant::now(), Instant::now(), false);
         while self.cluster().is_some()
             && began.elapsed() < limit
             && answered.elapsed() < timing::LEAVES_UNANSWERED_AFTER
         {
             match self.standing().await {
                 Some(standing) if standing.may_stop => return true,
+                Some(standing) if standing.state == Standing::ONLY_COPY => {
+                    (began, answered) = (Instant::now(), Instant::now());
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "this worker may have the only good copy of some rows, so it stays until they are safe"
+                        );
+                    }
+                }
                 Some(_) => answered = Instant::now(),
                 None => {}
             }

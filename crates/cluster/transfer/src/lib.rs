@@ -23,6 +23,7 @@ mod shelf;
 pub use checkpoint::blobs::Blobs;
 pub use checkpoint::manifest::Manifest;
 pub use checkpoint::moved::Attached;
+pub use checkpoint::read_back::ReadBack;
 pub use checkpoint::restorer::Restorer;
 pub use checkpoint::saver::{Base, CellSnapshot, Saver};
 pub use export::{export, plan_transfer};

@@ -146,10 +146,9 @@ impl ViewController {
         if !dropped.is_empty() {
             return dropped;
         }
-        let replicas = deployment.options.replicas;
         let (layout, liveness) = (&review.state.layout, review.liveness);
         let without_store = (liveness.store_access).shut_out_workers(layout, liveness.now);
-        (review.loads).prepare_for(replicas, self.laggards.recent(layout), without_store);
+        (review.loads).prepare_for(deployment, self.laggards.recent(layout), without_store);
         let may_build = (review.stability.since_admission >= timing::STABLE_BEFORE_BUILDING
             || review.absences.are_just_back(liveness.now))
             && review.loads.workers() > 0

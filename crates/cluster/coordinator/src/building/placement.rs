@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use skewproof_control::{Grid, Layout, WorkerId};
+use skewproof_control::{Deployment, Grid, Layout, WorkerId};
 use skewproof_query::Replicas;
 
 use crate::building::space::Space;
@@ -21,6 +21,8 @@ pub struct CellCounts {
     pub replicas: Replicas,
     /// The workers that this view has lately left behind. They get none of its cells.
     avoided: BTreeSet<WorkerId>,
+    /// Those that get none of its second copies.
+    pub without_twins: BTreeSet<WorkerId>,
     /// The memory that is left for second copies.
     pub space: Space,
 }
@@ -65,22 +67,29 @@ impl CellCounts {
             processes,
             replicas: Replicas::One,
             avoided: BTreeSet::new(),
+            without_twins: BTreeSet::new(),
             space: Space::default(),
         }
     }
 
-    /// Says what the next view to be placed needs. Its laggards are used only if there is no other
-    /// worker, and those that cannot read the store only if there is no laggard either.
+    /// Says what the next view to be placed needs. Its laggards are used only if the other
+    /// workers lack the room, and those that cannot read the store only if there is no other worker.
     pub fn prepare_for(
         &mut self,
-        replicas: Replicas,
+        view: &Deployment,
         laggards: BTreeSet<WorkerId>,
         without_store: BTreeSet<WorkerId>,
     ) {
         let leaves_some = |avoided: &BTreeSet<_>| self.cells.keys().any(|id| !avoided.contains(id));
-        let choices = [&laggards | &without_store, without_store];
-        self.avoided = choices.into_iter().find(leaves_some).unwrap_or_default();
-        self.replicas = replicas;
+        let (id, unfit) = (view.view.id, &laggards | &without_store);
+        let others = || Vec::from_iter(self.cells.keys().copied().filter(|it| !unfit.contains(it)));
+        let are_needed = !laggards.is_empty() && !self.space.fits_on(id, &others());
+        let choices = (!are_needed).then_some(unfit).into_iter();
+        let avoided = choices.chain([without_store]).find(leaves_some);
+        self.avoided = avoided.unwrap_or_default();
+        let laggards = laggards.into_iter().filter(|_| are_needed);
+        self.without_twins = laggards.chain(self.space.without_disk_for(id)).collect();
+        self.replicas = view.options.replicas;
     }
 
     /// The workers that may be given cells of that view, each with its number of cells.

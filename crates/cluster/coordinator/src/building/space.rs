@@ -7,7 +7,7 @@
 //! mean of its view's copies on its worker, and a new plan to divide the view evenly. Rows that can freeze
 //! take only the memory that they cannot do without.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use skewproof_control::{Deployment, Layout, ViewId, WorkerId};
 use skewproof_hypercube::CellIndex;
@@ -25,6 +25,8 @@ pub struct Space {
     /// What is left on each worker that has a limit.
     free: Bytes,
     views: BTreeMap<ViewId, ViewSize>,
+    /// The workers that can keep no frozen rows but those that are saved.
+    pub full_disks: BTreeSet<WorkerId>,
 }
 
 struct ViewSize {
@@ -35,6 +37,7 @@ struct ViewSize {
     is_unknown: bool,
     /// Whether the workers of its serving cells have all reported since those took over.
     is_measured: bool,
+    has_frozen_rows: bool,
 }
 
 impl ViewSize {
@@ -57,6 +60,7 @@ impl ViewSize {
         Self {
             cells: cells.map(|cell| size(cell.worker)).collect(),
             held,
+            has_frozen_rows: reports.values().any(|it| it.frozen_bytes > 0),
             is_unknown: grid.is_none() && deployment.emptied_at > 0,
             is_measured: grid.is_none_or(|grid| {
                 let is_current = |work: &&ViewWork| work.cells > 0 && work.version >= grid.from;
@@ -119,6 +123,20 @@ impl Space {
     /// Whether it is too early to tell if more copies of the view's cells would fit.
     pub fn awaits_sizes(&self, view: ViewId) -> bool {
         !self.free.is_empty() && self.views.get(&view).is_some_and(|it| !it.is_measured)
+    }
+
+    /// The workers on which a second copy of the view would grow without end.
+    pub fn without_disk_for(&self, view: ViewId) -> impl Iterator<Item = WorkerId> {
+        let freezes = self.views.get(&view).is_some_and(|it| it.has_frozen_rows);
+        self.full_disks.iter().copied().filter(move |_| freezes)
+    }
+
+    /// Whether one copy of each of the view's cells would fit on these workers, spread evenly.
+    pub fn fits_on(&self, view: ViewId, workers: &[WorkerId]) -> bool {
+        let cells = self.views.get(&view).map_or(0, |it| it.cells.len());
+        let budget = self.for_new_grid(view, cells);
+        let needed = budget.size(0) * cells.div_ceil(workers.len().max(1)) as f64;
+        (workers.iter()).all(|it| needed <= budget.left_on(*it))
     }
 
     /// The budget for more copies of the view's serving cells.

@@ -114,7 +114,8 @@ struct Copies<'a> {
 
 impl<'a> Copies<'a> {
     fn new(loads: &'a CellCounts, budget: Budget, cells: &[WorkerId]) -> Self {
-        let mut counts = BTreeMap::from_iter(loads.usable().map(|(worker, _)| (worker, 0)));
+        let workers = (loads.usable()).filter(|(worker, _)| !loads.without_twins.contains(worker));
+        let mut counts = BTreeMap::from_iter(workers.map(|(worker, _)| (worker, 0)));
         for worker in cells {
             counts.entry(*worker).and_modify(|count| *count += 1);
         }

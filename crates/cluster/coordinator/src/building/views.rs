@@ -14,6 +14,7 @@ use crate::building::controller::{Review, Stability, ViewController};
 use crate::building::gate::Gate;
 use crate::building::placement::CellCounts;
 use crate::building::space::Space;
+use crate::detecting::full_disks::FullDisks;
 use crate::detecting::liveness::Liveness;
 use crate::detecting::suspects::Suspects;
 use crate::nodes::drains::Drains;
@@ -26,6 +27,7 @@ pub struct Views {
     asked_at: Duration,
     /// The epoch of a layout, and those of its views that are asked at every review.
     unsettled: (u64, Vec<ViewId>),
+    full_disks: FullDisks,
     pub drains: Drains,
 }
 
@@ -88,6 +90,7 @@ impl Views {
         let mut loads =
             CellCounts::with_draining(&state.layout, &suspects, &self.drains.needed(&state.layout));
         loads.space = Space::new(&state.layout, liveness);
+        loads.space.full_disks = self.full_disks.review(&state.layout, liveness);
         let mut review = Review {
             workers: loads.workers(),
             loads,

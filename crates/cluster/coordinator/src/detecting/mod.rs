@@ -2,6 +2,7 @@
 //! `liveness.rs`.
 
 pub(crate) mod cover;
+pub(crate) mod full_disks;
 pub(crate) mod gone;
 pub(crate) mod jitter;
 pub(crate) mod laggards;

@@ -38,6 +38,16 @@ fn has_cells(layout: &Layout, worker: WorkerId) -> bool {
     grids.any(|grid| grid.copies().any(|(_, copy)| copy.worker == worker))
 }
 
+/// Whether the process of `node` has a cell of a view that the store may be unable to bring back.
+pub fn may_have_only_copy(state: &ControlState, node: &Node) -> bool {
+    let layout = &state.layout;
+    let unsaved = layout.views.values().filter(|it| it.may_be_only_copy());
+    let mut cells = unsaved.flat_map(|it| it.serving()).flat_map(|it| &it.cells);
+    cells.any(|cell| {
+        (layout.workers.get(&cell.worker)).is_some_and(|it| it.node.process() == node.process())
+    })
+}
+
 /// Whether a coordinator that is staying could take the lead now.
 pub fn has_heir(state: &ControlState, liveness: &Liveness) -> bool {
     liveness.staying(Role::Coordinator).any(|node| {

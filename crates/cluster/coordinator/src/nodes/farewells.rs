@@ -2,7 +2,7 @@
 //!
 //! Those cells come back from the store, so the stop waits for three things in turn:
 //!
-//! 1. All that their recovery would read is read back, unless the log could replace it. Damage has the view saved
+//! 1. All that their recovery would read is read back, unless the log keeps all their input. Damage has the view saved
 //!    again in full.
 //! 2. Their views' builds end. That includes the recovery after the stop before, so stops never overlap.
 //! 3. A checkpoint begins at once, and completes. Little is then left to replay, and no plan has changed since.
@@ -11,20 +11,24 @@
 //! written, so the last one is as sound as the one that was read.
 //!
 //! If the store fails, or is too slow to be read back, while the worker may have some view's only copy, it is
-//! *stranded*. It then hands its cells over after all, whatever that costs the others.
+//! *stranded*. It then hands its cells over after all, whatever that costs the others. With too many rows for that,
+//! reading back goes on for as long as it takes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use skewproof_control::{
     Change, CheckpointChange, ControlState, Deployment, Node, Subject, Version, ViewId, WorkerId,
     timing,
 };
+use skewproof_query::View;
+use skewproof_transfer::ReadBack;
 
 use crate::building::restores;
 use crate::storage::read_back::{Outcome, Request};
 
-/// About the most saved bytes that a process could still export once reading back has been given up.
+/// About the most saved bytes that are exported to full workers, if reading back is slow.
 const MOST_EXPORTED_BYTES: u64 = 1 << 30;
 
 /// By the incarnation of the process.
@@ -37,8 +41,11 @@ pub struct Farewells {
 
 #[derive(Default)]
 struct Stop {
-    /// When it began, on the clock of the failure detector.
+    /// When it began, or was last prolonged, on the clock of the failure detector.
     since: Duration,
+    /// Whether reading back has outlasted its time.
+    is_prolonged: bool,
+    read_back: Arc<ReadBack>,
     workers: BTreeSet<WorkerId>,
     /// The views that have been read back.
     sound: BTreeSet<ViewId>,
@@ -72,6 +79,7 @@ impl Farewells {
                 ..before.remove(&node.process().1).unwrap_or(Stop {
                     since: now,
                     saved_after: state.head(),
+                    read_back: Arc::new(ReadBack::new(state.head())),
                     ..Stop::default()
                 })
             });
@@ -81,15 +89,19 @@ impl Farewells {
             return std::mem::take(&mut self.damage);
         }
         for stop in self.stops.values_mut() {
-            let is_patient = now < stop.since + timing::STOP_PREPARED_FOR;
-            if !is_patient && stop.step == Step::ReadingBack {
-                tracing::warn!("a stopping worker's cells have been read back only in part");
-                let doubts = stop.doubts(state);
-                if !doubts.is_empty() {
+            let is_patient = |stop: &Stop| now < stop.since + timing::STOP_PREPARED_FOR;
+            if !is_patient(stop) && stop.step == Step::ReadingBack && !stop.is_prolonged {
+                let (doubts, bytes) = stop.doubts(state);
+                stop.is_prolonged = bytes > MOST_EXPORTED_BYTES;
+                tracing::warn!("a stopping worker's cells have so far been read back only in part");
+                if !stop.is_prolonged && !doubts.is_empty() {
                     return doubts;
                 }
             }
-            stop.step = stop.next_step(state, is_patient);
+            if stop.is_prolonged && stop.step == Step::ReadingBack {
+                stop.since = now;
+            }
+            stop.step = stop.next_step(state, is_patient(stop));
             if matches!(stop.step, Step::ReadingBack | Step::AwaitingBuilds) {
                 stop.saved_after = state.head();
             }
@@ -105,6 +117,12 @@ impl Farewells {
 
     pub fn is_stranded(&self, node: &Node) -> bool {
         (self.stops.get(&node.process().1)).is_some_and(|it| it.step == Step::Stranded)
+    }
+
+    /// Whether the process of `node` must stay beyond its time, for the sake of reading back.
+    pub fn is_prolonged(&self, node: &Node) -> bool {
+        (self.stops.get(&node.process().1))
+            .is_some_and(|it| it.is_prolonged && it.step == Step::ReadingBack)
     }
 
     /// What to read back next.
@@ -123,6 +141,7 @@ impl Farewells {
         (!views.is_empty()).then_some(Request {
             process: *process,
             views,
+            progress: stop.read_back.clone(),
         })
     }
 
@@ -141,6 +160,11 @@ impl Farewells {
     }
 }
 
+/// Otherwise the first trim may come before the recovery has met the damage.
+fn keeps_all_input(view: &View) -> bool {
+    (view.logged_streams()).all(|it| it.retention_micros.is_none())
+}
+
 impl Stop {
     /// The views that it would have to recover.
     fn views<'a>(&'a self, state: &'a ControlState) -> impl Iterator<Item = &'a Deployment> {
@@ -156,13 +180,12 @@ impl Stop {
         self.views(state).filter(|view| {
             !self.sound.contains(&view.view.id)
                 && (state.checkpoints.trusted(Subject::View(view.view.id))).is_some()
-                && !state.can_replay(&view.view)
+                && !(state.can_replay(&view.view) && keeps_all_input(&view.view))
         })
     }
 
-    /// Puts the checkpoints that were not read back in doubt, which strands it. That is of no use unless its cells
-    /// can be exported in the time that is left.
-    fn doubts(&self, state: &ControlState) -> Vec<Change> {
+    /// What puts the checkpoints that were not read back in doubt, which strands it, and its share of their size.
+    fn doubts(&self, state: &ControlState) -> (Vec<Change>, u64) {
         let (mut doubts, mut bytes) = (Vec::new(), 0);
         for view in self.unread(state) {
             let subject = Subject::View(view.view.id);
@@ -174,8 +197,7 @@ impl Stop {
                 doubts.push(Change::Checkpoints(distrust));
             }
         }
-        doubts.retain(|_| bytes <= MOST_EXPORTED_BYTES);
-        doubts
+        (doubts, bytes)
     }
 
     /// Once it is no longer `patient`, there is time only for the last checkpoint.

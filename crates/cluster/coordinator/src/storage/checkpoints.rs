@@ -13,6 +13,7 @@ use skewproof_control::{
 
 use crate::detecting::liveness::Liveness;
 use crate::storage::janitor::{Archived, Findings};
+use crate::storage::latecomers::Latecomers;
 
 /// After this many attempts in a row have been given up, the next is spared where possible.
 const INTERRUPTIONS_ALLOWED: u32 = 2;
@@ -36,6 +37,7 @@ pub struct CheckpointSchedule {
     not_archived: Option<(String, Duration)>,
     /// What the routers have archived. It is logged only once the janitor has found it in the store.
     pub archived: Option<Archived>,
+    pub latecomers: Latecomers,
 }
 
 impl CheckpointSchedule {
@@ -97,11 +99,13 @@ impl CheckpointSchedule {
         interval: Duration,
     ) -> Vec<CheckpointChange> {
         let running_for = (self.running).map_or(Duration::ZERO, |_| liveness.now - self.started_at);
+        self.latecomers.review(state, liveness.now);
         // Conclude the attempt before logging findings. A finding may cancel the attempt, which
         // must not complete after that.
         let mut changes = Vec::from_iter(conclude(
             state,
             liveness,
+            &self.latecomers,
             running_for >= timing::CHECKPOINT_TIMEOUT,
         ));
         match &changes[..] {
@@ -178,18 +182,23 @@ fn spread(interval: Duration) -> Duration {
 }
 
 /// The attempt to start at `cut`, if one is possible and there is something new to save.
-pub fn start(state: &ControlState, cut: &Cut, spread: Duration) -> Option<CheckpointAttempt> {
+pub fn start(
+    state: &ControlState,
+    cut: &Cut,
+    spread: Duration,
+    lags_too_much: impl Fn(ViewId) -> bool,
+) -> Option<CheckpointAttempt> {
     let (layout, checkpoints) = (&state.layout, &state.checkpoints);
     // A view is left out while a build is reading one of its checkpoints. Otherwise newer
-    // checkpoints could replace that one, and it would be deleted. A lagging view is left out too,
-    // because the others would have to wait for it, and so is one that is being tried again.
+    // checkpoints could replace that one, and it would be deleted. So is one that is being tried
+    // again, or that the others would have to wait too long for.
     let can_save = |deployment: &Deployment| {
         let mut sources = (deployment.lifecycle.build().into_iter()).flat_map(|it| &it.sources);
         deployment
             .serving()
             .is_some_and(|grid| layout.is_whole(grid))
             && layout.needs_checkpoints(deployment.view.id)
-            && !state.lagging.contains_key(&deployment.view.id)
+            && !lags_too_much(deployment.view.id)
             && !deployment.is_stopped()
             && !sources.any(|source| {
                 matches!(
@@ -237,7 +246,12 @@ fn reports_at(version: Version, liveness: &Liveness) -> BTreeMap<CheckpointPart,
 }
 
 /// Ends the running attempt, once every part of it has been saved or has failed.
-fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<CheckpointChange> {
+fn conclude(
+    state: &ControlState,
+    liveness: &Liveness,
+    latecomers: &Latecomers,
+    is_late: bool,
+) -> Option<CheckpointChange> {
     let (cut, layout) =
         (state.checkpoint_attempt.as_ref()).filter(|(cut, _)| cut.version <= state.delivered())?;
     let reports = reports_at(cut.version, liveness);
@@ -254,7 +268,8 @@ fn conclude(state: &ControlState, liveness: &Liveness, is_late: bool) -> Option<
     let (mut views, mut failures) = (BTreeMap::new(), BTreeMap::new());
     let bases = &cut.checkpoint_attempt.as_ref()?.bases;
     for (id, view) in &layout.views {
-        let is_awaited = state.layout.needs_checkpoints(*id) && !state.lagging.contains_key(id);
+        let is_awaited =
+            state.layout.needs_checkpoints(*id) && !latecomers.leave_out(state, liveness, *id);
         let grid = view.grid_at(cut.version).filter(|_| is_awaited);
         let Some((grid, base)) = grid.zip(bases.of(*id)) else {
             continue;
@@ -435,7 +450,7 @@ mod tests {
         let mut state = ControlState::default();
         state.checkpoint_attempt = Some((Arc::new(cut), Arc::default()));
         let Some(CheckpointChange::Complete { checkpoint, .. }) =
-            conclude(&state, &liveness, false)
+            conclude(&state, &liveness, &Latecomers::default(), false)
         else {
             panic!("every part has been saved");
         };

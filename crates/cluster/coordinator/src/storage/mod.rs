@@ -4,6 +4,7 @@
 pub(crate) mod checkpoints;
 pub(crate) mod inventory;
 pub(crate) mod janitor;
+pub(crate) mod latecomers;
 pub(crate) mod lifting;
 pub(crate) mod marker;
 pub(crate) mod predecessors;

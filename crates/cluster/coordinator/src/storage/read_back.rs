@@ -1,9 +1,11 @@
 //! Reads back what the recovery of some cells would read, while those can still be saved again.
 
+use std::sync::Arc;
+
 use futures::{StreamExt, TryStreamExt, stream};
 use skewproof_checkpoint::{Error, Store};
 use skewproof_control::{Extent, Version, ViewId, timing};
-use skewproof_transfer::Manifest;
+use skewproof_transfer::ReadBack;
 
 const MANIFESTS_AT_ONCE: usize = 4;
 
@@ -15,6 +17,7 @@ pub struct Request {
     pub process: u64,
     /// Each with its checkpoint's version.
     pub views: Vec<(ViewId, Version, Vec<Part>)>,
+    pub progress: Arc<ReadBack>,
 }
 
 /// A view for which the store did not answer is in neither list.
@@ -33,10 +36,10 @@ impl Request {
             ..Outcome::default()
         };
         for (view, version, parts) in self.views {
-            let own = store.clone();
+            let (own, progress) = (store.clone(), self.progress.clone());
             let read = move |(address, aliases): Part| {
-                let store = own.clone();
-                async move { Manifest::read_back(&store, address, aliases).await }
+                let (store, progress) = (own.clone(), progress.clone());
+                async move { progress.read(&store, address, aliases).await }
             };
             let reads = stream::iter(parts).map(read).buffered(MANIFESTS_AT_ONCE);
             match store.in_background(reads.try_collect::<()>()).await {

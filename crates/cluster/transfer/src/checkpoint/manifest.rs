@@ -19,8 +19,6 @@ use skewproof_control::{STORED, none_if_absent};
 use skewproof_hypercube::{CellIndex, Plan};
 use skewproof_join::{Layer, Page};
 
-use crate::checkpoint::reading::runs;
-
 /// A page's alias and its number in the cell.
 pub type PageName = (usize, u32);
 
@@ -243,26 +241,14 @@ impl Manifest {
         manifest.ok_or_else(|| Error::Damaged("a manifest does not list all its packs".into()))
     }
 
-    /// Reads all that the manifest at `address` lists, or has of some `aliases`, and repairs what it can.
-    pub async fn read_back(
-        store: &Store,
-        address: Extent,
-        aliases: Option<Vec<usize>>,
-    ) -> Result<(), Error> {
-        let mut manifest = Self::read(store, address).await?;
+    /// All that it lists, or has of some `aliases`.
+    pub(super) fn extents_of(mut self, aliases: Option<Vec<usize>>) -> BTreeSet<Extent> {
         if let Some(aliases) = aliases {
-            (manifest.pages).retain(|(alias, _), _| aliases.contains(alias));
+            (self.pages).retain(|(alias, _), _| aliases.contains(alias));
         }
-        let segments = BTreeSet::from_iter(manifest.pages.values().filter_map(|it| it.segment));
-        (manifest.segments).retain(|number, _| segments.contains(number));
-        let extents = Vec::from_iter(BTreeSet::from_iter(manifest.extents().copied()));
-        for run in runs(&extents, |it| *it) {
-            match Option::<Vec<_>>::from_iter(run.iter().map(|it| it.part)) {
-                Some(parts) => drop(store.get_parts(run[0].blob, &parts).await?),
-                None => store.scrub(run[0].blob).await?,
-            }
-        }
-        Ok(())
+        let segments = BTreeSet::from_iter(self.pages.values().filter_map(|it| it.segment));
+        (self.segments).retain(|number, _| segments.contains(number));
+        self.extents().copied().collect()
     }
 
     /// Whether all that the manifest at `address` needs of `pack` is intact, though the pack is beyond repair.

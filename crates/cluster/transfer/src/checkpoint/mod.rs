@@ -4,6 +4,7 @@ mod attacher;
 pub mod blobs;
 pub mod manifest;
 pub mod moved;
+pub mod read_back;
 mod reading;
 pub mod restorer;
 pub mod saver;

@@ -151,6 +151,17 @@ async fn report_damage(
     None
 }
 
+/// Has the heartbeats say why the disk refuses segments, or that it no longer does.
+fn report_disk(endpoint: &Endpoint, refusal: Option<String>) {
+    let sources = &mut endpoint.report().sources;
+    sources.retain(|it| it.grid != SourceReport::DISK);
+    sources.extend(refusal.map(|why| SourceReport {
+        grid: SourceReport::DISK,
+        source: 0,
+        outcome: Outcome::Failed(why),
+    }));
+}
+
 /// Waits until a segment's places pass a test. Gives `None` once it has been dropped.
 async fn until(segment: &Weak<Segment>, test: impl Fn(&mut Places) -> bool) -> Option<()> {
     let changed = segment.upgrade()?.changed.clone();
@@ -262,6 +273,9 @@ impl WorkerShelf {
             if let Some(bytes) = bytes.filter(|_| saved.is_some() || !is_doubted) {
                 let written = store.disk()?.write(bytes).await;
                 let was_full = self.shared.is_full.swap(written.is_err(), Relaxed);
+                if was_full != written.is_err() {
+                    report_disk(endpoint, written.as_ref().err().map(ToString::to_string));
+                }
                 match written {
                     Ok(copy) => {
                         with_places(&segment, |it| {
