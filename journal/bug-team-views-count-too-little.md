@@ -13,6 +13,8 @@ The first groups to differ had the right maximum, and counts of 156,132 for 158,
 **What the leader's log shows.** The host stalled in the first seconds, and most shared views lagged for over a minute. No node was evicted.
 `shared#31`, which is probably theirs, moved from 4 cells to 24 in 21 s while it lagged. Two others were detached and built again, and four narrower ones were being built.
 
+With that seed and 60 views compared, two more runs of that build were exact, and so was one of 4063d60d. So it is not known which builds have it.
+
 **Where to look.** A migration of a view whose rows are deferred, with several routers and several workers in a process. Then the check itself, whose prefix must be that of the version which a lagging view answers for.
 
 **The test.** `test_team_views_are_exact`, in [`test_known_issues_full_size.py`](../tests/known_issues/test_known_issues_full_size.py), runs that command on request. It may pass.
