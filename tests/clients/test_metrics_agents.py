@@ -57,6 +57,14 @@ def sent_past(cluster: Cluster, view: str, seconds: float) -> bool:
     return cluster.sql(f"SELECT max(ts) > to_timestamp(%s) FROM {view}", [seconds]) == [(True,)]
 
 
+def begin_between_scrapes(connection: psycopg.Connection, view: str) -> bool:
+    """A view's interval goes by its version's time, and a query's by `now()`. Says whether both have the same samples."""
+    connection.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ")
+    until = f"SELECT count(*) FROM {view} WHERE ts <= {{}} - INTERVAL '{DELAY} seconds'"
+    by_version, by_clock = (connection.execute(until.format(it)).fetchall() for it in ("current_version_time()", "now()"))
+    return by_version == by_clock
+
+
 def test_each_sample_of_prometheus_counts_once_though_answers_are_lost(cluster: Cluster, tmp_path: Path) -> None:
     cluster.sql("CREATE STREAM written WITH (metrics = '1 hour')")
     with service() as own, NodeExporter(tmp_path / "node") as node, dropping_answers(cluster) as proxy:
@@ -96,8 +104,8 @@ def test_rates_and_quantiles_agree_with_prometheus_across_a_reset(cluster: Clust
     to = {"url": f"{cluster.http_urls[0]}/v1/streams/counted/api/v1/write"}
     with service() as own, Prometheus(tmp_path / "prometheus", {"own": job(own.address)}, remote_write=[to]) as prometheus:
         eventually(lambda: cluster.sql(f"SELECT count(*) > 3 + {DELAY} FROM counted WHERE name = 'young_total'") == [(True,)])
-        with cluster.connect() as connection, connection.transaction():
-            connection.execute("SET TRANSACTION ISOLATION LEVEL REPEATABLE READ")
+        with cluster.connect() as connection:
+            eventually(lambda: begin_between_scrapes(connection, "counted"))
             found = {name: sorted(connection.execute(f"SELECT * FROM {name}")) for name in views}
             for name, query in views.items():
                 assert [it[-1] for it in sorted(connection.execute(query))] == pytest.approx([it[-1] for it in found[name]])
