@@ -706,6 +706,7 @@ These twelve explain most of the design. Read them in this order.
 - [The test of a slow view raced its backlog against its size](bug-slow-and-large.md)
 - [End-to-end tests that could fail by chance, and a run that stopped at its first failure](bug-test-races.md)
 - [`up` took the ports that outgoing connections get on some machines](bug-ports-of-outgoing-connections.md)
+- [A test compared a rate at two moments](bug-test-compared-two-moments.md)
 - [A test of a misread store assumed that one wrong bit spoils a whole object](bug-test-spoilt-one-page.md)
 - [An acknowledged entry that a simulated power cut lost](fsync-after-a-power-cut.md)
 

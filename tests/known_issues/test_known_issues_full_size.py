@@ -47,10 +47,10 @@ TEAMS = "--feed lifecycle --view peaks --workers 4 --worker-threads 6 --routers 
 
 
 @pytest.mark.skipif(not os.environ.get("SKEWPROOF_FULL_SIZE"), reason="it takes a release build and 32 idle cores: set SKEWPROOF_FULL_SIZE=1")
-@pytest.mark.xfail(reason="see journal/bug-team-views-count-too-little.md", strict=False)
+@pytest.mark.xfail(reason="see journal/limits-at-full-size.md", strict=False)
 @pytest.mark.alone
 @pytest.mark.timeout(3600)
-def test_team_views_are_exact(tmp_path):
+def test_team_views_get_no_worker_evicted(tmp_path):
     common = "bench --sample-above 0 --check-rows 1000 --shift-every 30 --check-team-views 60".split()
     subprocess.run([BINARY, *common, "--dir", tmp_path, "--json", tmp_path / "out.json", *TEAMS.split()], check=True)
     report = json.loads((tmp_path / "out.json").read_text())

@@ -30,13 +30,18 @@ pub struct Arrears {
 }
 
 impl Arrears {
+    /// A payment that had no room for some views owes them its stride again, before any later ones.
     pub fn add(&mut self, pass: &Rc<Pass>, views: &[ViewId]) {
-        views
-            .iter()
-            .for_each(|view| self.owed.entry(*view).or_default().push_back(pass.clone()));
+        for view in views {
+            let passes = self.owed.entry(*view).or_default();
+            let at = passes.partition_point(|it| it.cut.version <= pass.cut.version);
+            passes.insert(at, pass.clone());
+        }
         self.strides.retain(|(pass, _)| pass.strong_count() > 0);
-        self.strides
-            .extend(views.first().map(|_| (Rc::downgrade(pass), pass.bytes())));
+        let is_counted = (self.strides.iter()).any(|(it, _)| it.as_ptr() == Rc::as_ptr(pass));
+        if !views.is_empty() && !is_counted {
+            self.strides.push_back((Rc::downgrade(pass), pass.bytes()));
+        }
         let mut owed = self.owed.keys().filter_map(|it| pass.layout.views.get(it));
         let most = match owed.any(|it| it.may_be_only_copy()) {
             true => crate::deferred::MAX_BYTES_FOR_ONLY_COPIES as usize,

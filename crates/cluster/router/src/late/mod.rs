@@ -157,13 +157,11 @@ impl Late {
                 self.sample(&mut striders);
                 self.send(pass.cut.version, rows);
             }
-            Visit::Again(views) => self.pay(
-                views
-                    .into_iter()
-                    .filter(|it| !outcome.deferred.contains(it))
-                    .collect(),
-                rows,
-            ),
+            Visit::Again(mut views) => {
+                // A cell that is named takes its rows for complete, even if there are none.
+                views.retain(|it| !outcome.deferred.contains(it) && !outcome.owed.contains(it));
+                self.pay(views.into_iter().collect(), rows);
+            }
         }
         self.arrears.add(&pass, &outcome.owed);
         (self.striders, self.time) = (Some(striders), self.time + outcome.time);
